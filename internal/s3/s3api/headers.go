@@ -134,8 +134,11 @@ func (r *request) parseConditions(header http.Header) (conditions object.Conditi
 		return conditions, err
 	}
 	conditions.IsOverwriteDenied = r.http.Method != http.MethodDelete && !r.hasRight(policy.OverwriteObject)
-	conditions.IfNoneMatch = strings.Join(header["If-None-Match"], ",")
-	return conditions, checkHeaderText("If-None-Match", conditions.IfNoneMatch)
+	if conditions.IfNoneMatch = strings.Join(header["If-None-Match"], ","); conditions.IfNoneMatch == `"*"` {
+		// minio-go 7.0.70 quotes it.
+		conditions.IfNoneMatch = "*"
+	}
+	return conditions, checkETagList("If-None-Match", conditions.IfNoneMatch)
 }
 
 // parseUpdateConditions returns the preconditions of a request that replaces no data.

@@ -2,12 +2,26 @@ package s3api
 
 import (
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
+
+// etagListElement matches "*" and each ETag that the store computes, with or without quotes.
+var etagListElement = regexp.MustCompile(`^[ \t]*(\*|(W/)?("[0-9a-f]{32}(-[0-9]+)?"|[0-9a-f]{32}(-[0-9]+)?))[ \t]*$`)
+
+// checkETagList refuses a non-empty If-None-Match of a write that could never match, and so would let every write through.
+func checkETagList(name, value string) error {
+	for element := range strings.SplitSeq(value, ",") {
+		if value != "" && !etagListElement.MatchString(element) {
+			return object.ErrInvalidArgument.WithMessage("Value %.200q of %s is neither * nor a list of ETags.", value, name)
+		}
+	}
+	return nil
+}
 
 // readConditions are the preconditions of a read. An empty value is no condition.
 type readConditions struct {
