@@ -19,7 +19,7 @@ const proxyRequestIDHeader = "X-Kavrel-Proxy-Request-Id"
 // uniqueIDProducts are the products in a User-Agent whose invocation IDs never repeat, even in a forked process.
 // journal/no-success-on-a-guess.md has the generator of each. Any other client may give two calls one ID.
 var uniqueIDProducts = []string{
-	"Botocore/", "aws-cli/", "aws-sdk-go-v2/", "aws-sdk-java/", "aws-sdk-js/3", "aws-sdk-dotnet", "aws-sdk-ruby3/",
+	"Botocore/", "aws-cli/", "aws-sdk-go-v2/", "aws-sdk-java/", "aws-sdk-js/3", "aws-sdk-dotnet", "aws-sdk-ruby3/", "aws-sdk-android/",
 	// aiobotocore and other wrappers of botocore, and rclone, which replaces the User-Agent of the SDK for Go.
 	"botocore/", "rclone/",
 }
@@ -27,7 +27,9 @@ var uniqueIDProducts = []string{
 // newCall identifies the request by the IDs that an SDK gives each call and a proxy each request, or returns nil if it
 // has neither. Any XML document must have been read.
 func (r *request) newCall() *object.Call {
-	invocationID, proxyID := r.getHeader("Amz-Sdk-Invocation-Id"), r.getHeader(proxyRequestIDHeader)
+	// The SDKs for Android and, until version 3.391, PHP use the second name.
+	invocationID := cmp.Or(r.getHeader("Amz-Sdk-Invocation-Id"), r.getHeader("Aws-Sdk-Invocation-Id"))
+	proxyID := r.getHeader(proxyRequestIDHeader)
 	if invocationID == "" && proxyID == "" {
 		return nil
 	}
@@ -86,7 +88,7 @@ func (r *request) hasUniqueInvocationID() bool {
 // isFirstAttempt reports whether the client has signed no earlier attempt of the call. The library aws-c-s3 signs each of
 // its retries again, but repeats the "attempt=1" that an SDK gave it.
 func (r *request) isFirstAttempt() bool {
-	return parseAttemptNumber(r.getHeader("Amz-Sdk-Request")) == 1 && !strings.Contains(r.getHeader("User-Agent"), "CRTS3NativeClient/")
+	return r.getAttemptNumber() == 1 && !strings.Contains(r.getHeader("User-Agent"), "CRTS3NativeClient/")
 }
 
 func computeCallID(seed []byte) [16]byte {
@@ -141,7 +143,7 @@ func (r *request) convertRefusalOfRetry(failure *object.Error) *object.Error {
 
 // refuseAttempt returns failure as it is, or as 503 for the retry of a write: an earlier attempt may have passed the same check.
 func (r *request) refuseAttempt(failure *object.Error) *object.Error {
-	if r.isMutation() && parseAttemptNumber(r.getHeader("Amz-Sdk-Request")) > 1 {
+	if r.isMutation() && r.getAttemptNumber() > 1 {
 		return object.ErrServiceUnavailable.WithMessage("The outcome of an earlier attempt is unknown, and this one is refused: %v", failure)
 	}
 	return failure
@@ -168,6 +170,18 @@ func isArgumentHeader(name string) bool {
 		}
 	}
 	return false
+}
+
+// getAttemptNumber returns the number that the client's SDK has given the request, from 1, or zero.
+func (r *request) getAttemptNumber() uint32 {
+	// The SDKs that send aws-sdk-invocation-id send this as "RETRIES/DELAY".
+	retryText, _, _ := strings.Cut(r.getHeader("Aws-Sdk-Retry"), "/")
+	if retryText != "" {
+		if retryCount, err := strconv.ParseUint(retryText, 10, 31); err == nil {
+			return uint32(retryCount) + 1
+		}
+	}
+	return parseAttemptNumber(r.getHeader("Amz-Sdk-Request"))
 }
 
 // parseAttemptNumber returns the number in a header such as "ttl=20270108T120000Z; attempt=2; max=3", or zero.

@@ -69,3 +69,21 @@ func TestAttemptKindFollowsTheClient(t *testing.T) {
 		require.Equal(t, test.expected, r.newCall().Kind, "%v", test.header)
 	}
 }
+
+func TestRetryOfTheSDKsForPHPAndAndroidUndoesNoNewerWrite(t *testing.T) {
+	for agent, expectedCode := range map[string]string{"aws-sdk-php/3.391.0": "ServiceUnavailable", "aws-sdk-android/2.22.5": ""} {
+		f := newFixture(t)
+		newHeader := func(retry string) []string {
+			return []string{"User-Agent", agent, "aws-sdk-invocation-id", "1", "aws-sdk-retry", retry}
+		}
+		f.requireSuccess("PUT", "/photos/a", "old", newHeader("0/0")...)
+		f.requireSuccess("PUT", "/photos/a", "old", newHeader("1/120")...)
+		f.requireSuccess("PUT", "/photos/a", "new")
+		f.requireCode(expectedCode, "PUT", "/photos/a", "old", newHeader("0/0")...)
+		f.requireCode(expectedCode, "PUT", "/photos/a", "old", newHeader("2/480")...)
+		f.requireContents("a", "new")
+		f.signer.Secret = "revoked"
+		f.requireCode("SignatureDoesNotMatch", "PUT", "/photos/b", "", newHeader("0/0")...)
+		f.requireCode("ServiceUnavailable", "PUT", "/photos/b", "", newHeader("1/120")...)
+	}
+}
