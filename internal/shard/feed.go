@@ -60,7 +60,7 @@ func (t *transaction) classifyChange(change versionChange) cluster.EventKind {
 		return 0
 	case !isAddition && change.before.Attributes.StorageClass != change.after.Attributes.StorageClass:
 		return cluster.EventTransition
-	case !isAddition && command.Import != nil:
+	case !isAddition && (command.Import != nil || command.UpdateVersion != nil && command.UpdateVersion.ACLRule != 0):
 		return classifyUpdate(describeUpdate(&change.before.Attributes, &change.after.Attributes))
 	case !isAddition:
 		return classifyUpdate(command.UpdateVersion)

@@ -161,6 +161,10 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 	if operation.Conditions != nil && !operation.Conditions.Match(&row.Summary) {
 		return newFailure(object.ErrPreconditionFailed)
 	}
+	operation, failure := operation.ResolveACLRule(&row.Attributes)
+	if failure != nil {
+		return newFailure(failure)
+	}
 	previous, lock := *row, &row.Attributes.Lock
 	if next := operation.Retention; next != nil {
 		if !lock.Retention.AllowsChange(*next, t.getReachedUnixMilli(), operation.BypassesGovernance) {

@@ -3,7 +3,29 @@ package main
 func listAccessGuards() []guard {
 	nameS3Test := func(name string) testName { return namePackageTest("s3/s3api", name) }
 	lifecycleFilter := nameS3Test("TestMistypedLifecycleFilterDoesNotSelectTheWholeBucket")
+	const abandonment = "internal/s3/s3api/abandonment.go"
+	oldWrite, queuedWrite := nameScenario("TestOldWriteIsProposedOnlyForAClientThatIsKnownToWait"), nameS3Test("TestWriteThatHasWaitedInASocketIsRefusedIfItsClientMayHaveLeft")
 	return []guard{
+		{"P2", "each proposal to a shard checks the request's age",
+			"internal/shardclient/proposal.go", "p.Command.IsClientWrite()", "false", oldWrite},
+		{"P2", "each proposal to the control group checks the request's age",
+			"internal/control/client.go", "object.CheckAbandonment(ctx)", "ctx.Err()", oldWrite},
+		{"P2", "the time in the listener's queue counts", abandonment, "queuedDuration >= minPause", "false", queuedWrite},
+		{"P2", "a pipelined write keeps its connection's delay", abandonment, " && !c.hasEndOfStream()", "", queuedWrite},
+		{"P2", "a pause before the end of a body counts", abandonment, "a.readPausedDuration - a.previous.startPausedDuration + ", "",
+			nameS3Test("TestRequestAgeHasOnlyTheDelaysThatMayHaveHeldItsEndBack")},
+		{"P1", "a malformed If-None-Match is refused", "internal/s3/s3api/precondition.go", "!etagListElement.MatchString(element)", `element == "\n"`,
+			nameS3Test("TestConditionThatCannotBeUnderstoodLetsNoWriteThrough")},
+		{"S3", "the shard decides a dependent ACL", "internal/s3/s3api/acl.go", " && !r.hasClusterVersion(cluster.Version5)", "",
+			nameS3Test("TestObjectACLIsDecidedByTheVersionThatItChanges")},
+		{"S3", "the shard decides the ACL of a copy onto itself", "internal/s3/s3api/copy.go", "c.inheritsPrivate && !c.isOntoItself(r)", "c.inheritsPrivate",
+			nameS3Test("TestSelfCopyRestoresNoReplacedPrivateACL")},
+		{"S3", "a denied copy source is looked up again", "internal/s3/s3api/copy.go", "r.findFreshBucket(", "r.findBucket(",
+			nameS3Test("TestNodeThatMissedAChangeCopiesFromAPublicSource")},
+		{"S3", "a write is described by the settings of its commit", "internal/s3/s3api/authorize.go", "r.proposedBucket.Store(bucket)", "",
+			nameS3Test("TestNodeThatMissedAChangeWritesByTheNewSettings")},
+		{"S3", "a record that enables object lock is authorized", "internal/s3/s3api/lock.go", "return r.adoptBucket(bucket)", "r.bucket = bucket; return nil",
+			nameS3Test("TestRecordThatEnablesObjectLockBringsItsPolicy")},
 		{"P2", "a restore compares the data of a multipart object", "internal/backup/etag.go", "etag == saved.ETag", "etag != \"\"",
 			testName{"test/clients", "TestRestorePublishesAMultipartObjectOnlyWithItsSavedData"}},
 		{"P1", "stray text in an XML element is refused",

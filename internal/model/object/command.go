@@ -267,6 +267,8 @@ type UpdateVersion struct {
 	IsPublic  bool  `cbor:"8,keyasint,omitempty"`
 	// Conditions must hold for the version, unless they are nil.
 	Conditions *Conditions `cbor:"9,keyasint,omitzero"`
+	// ACLRule, unless zero, replaces IsPrivate and IsPublic.
+	ACLRule ACLRule `cbor:"120,keyasint,omitempty" since:"5"`
 }
 
 // CreateUpload starts a multipart upload. The result has Upload.

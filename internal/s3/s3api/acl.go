@@ -235,26 +235,40 @@ func putObjectACL(r *request) error {
 	if err = cmp.Or(err, checkObjectACL(acl)); err != nil {
 		return err
 	}
-	update := &object.UpdateVersion{IsPrivate: new(acl != publicReadACL), IsPublic: acl == publicReadACL}
-	switch acl {
-	case privateACL:
-	case publicReadACL:
+	update := &object.UpdateVersion{}
+	switch {
+	case acl == publicReadACL:
 		if err := r.preparePublicRead(); err != nil {
 			return err
 		}
+		update.IsPrivate, update.IsPublic = new(false), true
+	case acl == privateACL, acl == ownerDocument && r.requireUnchanged("public access", r.isPublicByBucket):
+		update.IsPrivate = new(true)
+	case acl == inheritedDocument:
+		update.ACLRule = object.RequireNoACL
 	default:
-		// The others can only end public access. The bucket-owner-* ACLs restrict nothing that the bucket allows.
-		switch version, err := r.getVersion(); {
-		case err != nil:
+		// The bucket-owner-* ACLs restrict nothing that the bucket allows.
+		update.ACLRule = object.EndPublicACL
+	}
+	if update.ACLRule != 0 && !r.hasClusterVersion(cluster.Version5) {
+		// A shard of an earlier version does not know the rule.
+		version, err := r.getVersion()
+		if err != nil {
 			return r.failVersionUpdate(err)
-		case acl == inheritedDocument && (version.Attributes.IsPrivate || version.Attributes.IsPublic):
-			// s3cmd continues after this code, so its copy keeps the ACL that the user named.
-			return r.failVersionUpdate(errNotImplemented.WithMessage("Grantee %q cannot replace the object's own ACL. Use private or public-read.", inheritedPublicID))
-		case !version.Attributes.IsPublic && (acl != ownerDocument || !r.isPublic(version)):
-			update.IsPrivate = nil
+		}
+		var failure *object.Error
+		if update, failure = update.ResolveACLRule(&version.Attributes); failure != nil {
+			return r.failVersionUpdate(failure)
 		}
 	}
 	return r.updateVersion(http.StatusOK, update)
+}
+
+// isPublicByBucket reports whether bucket lets everyone read r.key while that has no ACL of its own.
+func (r *request) isPublicByBucket(bucket *cluster.Bucket) bool {
+	resource := r.newResource(r.key)
+	resource.Bucket, resource.ACL = bucket, policy.NoACL
+	return r.authorizePrincipal(policy.Principal{}, policy.GetObject, resource) != policy.Denied
 }
 
 // setStoredACLHeader names a version's own ACL on request.

@@ -132,6 +132,7 @@ func (r *request) authorizeAction(bucket *cluster.Bucket) policy.Decision {
 // the handler makes the final decision.
 func (r *request) authorizeRoute() (err error) {
 	r.bucketChecks, r.usedRights, r.isDenied = nil, r.usedRightBuffer[:0], false
+	r.proposedBucket.Store(nil)
 	action, flags := r.getAction(), r.route.flags
 	if r.authorizeAction(nil) != policy.AllowedToPrincipal {
 		// Only the bucket can allow the request. A key learns nothing of a bucket outside its scope, unless that could be public.
@@ -204,7 +205,30 @@ func (r *request) Reauthorize(bucket *cluster.Bucket) error {
 			return err
 		}
 	}
+	r.proposedBucket.Store(bucket)
 	return nil
+}
+
+// adoptBucket continues the request under a newer record. Its command will carry that, so no shard would notice a new policy.
+func (r *request) adoptBucket(bucket *cluster.Bucket) error {
+	if err := r.Reauthorize(bucket); err != nil {
+		r.isDenied = true
+		return err
+	}
+	r.bucket = bucket
+	return nil
+}
+
+// requireUnchanged returns what getSetting reads from the request's bucket. The request is committed only under a record that agrees.
+func (r *request) requireUnchanged(name string, getSetting func(*cluster.Bucket) bool) bool {
+	value := getSetting(r.bucket)
+	r.bucketChecks = append(r.bucketChecks, func(bucket *cluster.Bucket) error {
+		if getSetting(bucket) != value {
+			return object.ErrServiceUnavailable.WithMessage("The bucket's %s has changed. Retry the request.", name)
+		}
+		return nil
+	})
+	return value
 }
 
 // bypassesGovernance reports whether the request asks to bypass the governance retention of key, and may do so.

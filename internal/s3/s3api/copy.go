@@ -73,6 +73,12 @@ func (r *request) openCopySource() (*copySource, error) {
 	} else {
 		source.bucket = r.server.backend.GetMap().Buckets[source.bucketName]
 	}
+	if source.bucket != nil && source.authorize(policy.UnreadACL) == policy.Denied {
+		// No shard would see this denial, so none could tell that the record is out of date.
+		if source.bucket, err = r.findFreshBucket(source.bucketName); errors.Is(err, object.ErrNoSuchBucket) {
+			err = object.ErrAccessDenied
+		}
+	}
 	decision := source.authorize(policy.UnreadACL)
 	if source.isPublicAccess = decision != policy.AllowedToPrincipal; err == nil && decision == policy.Denied {
 		err = object.ErrAccessDenied
@@ -81,7 +87,7 @@ func (r *request) openCopySource() (*copySource, error) {
 	source.hidesTags = !source.isPublicAccess && r.authorize(policy.GetObjectTagging.SelectVersion(source.versionID != 0), tagResource) == policy.Denied
 	source.conditions = parseReadConditions(r.http.Header, copySourceHeader+"-")
 	source.caller = r.caller
-	return &source, err
+	return &source, cmp.Or(err, checkETagList("x-amz-copy-source-if-none-match", source.conditions.ifNoneMatch))
 }
 
 func (s *copySource) newQuery(get object.GetQuery) *object.Query {
@@ -188,7 +194,7 @@ func (r *request) parseDirective(name string) (isReplace bool, err error) {
 }
 
 // mergeAttributes returns the attributes of the copy of version. A lock or a public ACL is never inherited.
-func (c *objectCopy) mergeAttributes(version *object.Version) object.Attributes {
+func (c *objectCopy) mergeAttributes(r *request, version *object.Version) object.Attributes {
 	attributes := c.attributes
 	if !c.replacesMetadata {
 		attributes.Metadata = version.Attributes.Metadata
@@ -197,7 +203,8 @@ func (c *objectCopy) mergeAttributes(version *object.Version) object.Attributes 
 	if !c.replacesTags && !c.source.isPublicAccess {
 		attributes.Tags = version.Attributes.Tags
 	}
-	attributes.IsPrivate = attributes.IsPrivate || c.inheritsPrivate && version.Attributes.IsPrivate
+	// The shard decides for a copy onto itself, whose source may get another ACL before the commit.
+	attributes.IsPrivate = attributes.IsPrivate || c.inheritsPrivate && !c.isOntoItself(r) && version.Attributes.IsPrivate
 	return attributes
 }
 
@@ -280,7 +287,7 @@ func (r *request) commitObjectCopy(put *object.Put) (result *object.Result, err 
 
 // setAttributes completes put as the copy of version, apart from its content and digests.
 func (c *objectCopy) setAttributes(r *request, put *object.Put, version *object.Version) {
-	put.Attributes = c.mergeAttributes(version)
+	put.Attributes = c.mergeAttributes(r, version)
 	// A change of metadata must not bring back data or tags that a concurrent request has replaced.
 	if c.isOntoItself(r) {
 		put.SourceSequence, put.KeepsTags = version.Sequence, !c.replacesTags
@@ -395,7 +402,7 @@ func (r *request) replaceMetadata(c *objectCopy) (*object.Result, error) {
 	}
 	r.setEncryptionHeader(c.attributes.IsEncrypted)
 	return r.runCommand(&object.Command{ReplaceMetadata: &object.ReplaceMetadata{
-		Sequence: current.Version.Sequence, Attributes: c.mergeAttributes(current.Version), Conditions: c.conditions, KeepsTags: !c.replacesTags,
+		Sequence: current.Version.Sequence, Attributes: c.mergeAttributes(r, current.Version), Conditions: c.conditions, KeepsTags: !c.replacesTags,
 		KeepsPrivate: c.inheritsPrivate,
 	}})
 }

@@ -42,7 +42,7 @@ func checkEncryptionAlgorithm(name, value string) error {
 // parseEncryption returns object.Attributes.IsEncrypted for a new version.
 func (r *request) parseEncryption(header http.Header) (isEncrypted bool, err error) {
 	if getFirstValue(header, encryptionHeader) == "" {
-		return r.bucket.EncryptsByDefault, nil
+		return r.requireUnchanged("default encryption", func(bucket *cluster.Bucket) bool { return bucket.EncryptsByDefault }), nil
 	}
 	return true, r.checkClusterVersion(cluster.Version5, "Header x-amz-server-side-encryption")
 }

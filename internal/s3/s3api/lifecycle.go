@@ -225,7 +225,7 @@ func describeLifecycleRule(rule cluster.LifecycleRule) lifecycleRule {
 
 // setExpirationHeader announces when a lifecycle rule will expire version, if one will.
 func (r *request) setExpirationHeader(version *object.Version) {
-	if rule, unixMilli := object.FindExpiration(r.bucket.LifecycleRules, r.key, version); rule != nil && !version.IsNoncurrent {
+	if rule, unixMilli := object.FindExpiration(cmp.Or(r.proposedBucket.Load(), r.bucket).LifecycleRules, r.key, version); rule != nil && !version.IsNoncurrent {
 		r.setHeader("X-Amz-Expiration", `expiry-date="`+formatHTTPTime(unixMilli)+`", rule-id="`+url.PathEscape(rule.ID)+`"`)
 	}
 }

@@ -69,8 +69,7 @@ func (r *request) checkLockEnabled() error {
 	if bucket == nil || !bucket.ObjectLock.IsEnabled {
 		return r.refuseAttempt(object.ErrInvalidRequest.WithMessage("The bucket has no object lock configuration."))
 	}
-	r.bucket = bucket
-	return nil
+	return r.adoptBucket(bucket)
 }
 
 // parseRetention returns zero if mode and untilText are both empty, and errMalformed if either is invalid.

@@ -14,6 +14,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -70,6 +71,8 @@ type request struct {
 	authorization sigv4.Authorization
 	// bucket is set before the handler of a route runs, unless the route has skipsBucketLookup.
 	bucket *cluster.Bucket
+	// proposedBucket, unless nil, is the latest record that Reauthorize has accepted. A command has committed under it.
+	proposedBucket atomic.Pointer[cluster.Bucket]
 	// hasFailedSync means that the control group did not answer the latest syncMap.
 	hasFailedSync bool
 	// pastRetentionUnixMilli is passed on as object.Command.PastRetentionUnixMilli.
