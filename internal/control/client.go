@@ -145,7 +145,7 @@ func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*l
 		}
 		tried = append(tried, node)
 		if request.Command != nil {
-			if err := object.CheckAbandonment(ctx); err != nil {
+			if _, err := object.CheckAbandonment(ctx); err != nil {
 				return nil, err
 			}
 		}

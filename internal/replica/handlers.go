@@ -184,8 +184,10 @@ func (s *Service) handlePropose(ctx context.Context, gateway cluster.NodeID, req
 		return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: refusal}}, nil
 	}
 	startTime := time.Now()
-	result, err := s.proposeAtShardTime(ctx, group, gateway, *request.Command)
-	if errors.Is(err, multiraft.ErrNotLeader) {
+	result, err := s.proposeAtShardTime(ctx, group, gateway, request)
+	if unixMilli, isUntimely := errors.AsType[untimelyError](err); isUntimely {
+		return &shardrpc.ProposeResponse{Route: buildRoute(group), UntimelyUnixMilli: int64(unixMilli)}, nil
+	} else if errors.Is(err, multiraft.ErrNotLeader) {
 		return &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {
 		return nil, err

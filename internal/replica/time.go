@@ -8,6 +8,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 // maxWitnessDifference is how far another machine's time may be from the leader's and still confirm it.
@@ -15,6 +16,13 @@ import (
 const maxWitnessDifference = 2 * time.Second
 
 var errClocksDisagree = errors.New("the clocks of the nodes differ by over a minute, and none has a majority")
+
+// untimelyError is the shard's time in Unix milliseconds.
+type untimelyError int64
+
+func (untimelyError) Error() string {
+	return "the deadline of the proposal has passed or is too far ahead"
+}
 
 // waitForShardTime returns the time of a shard that this node leads, from samples that follow its election and since.
 // It fails with multiraft.ErrNotLeader or errClocksDisagree.
@@ -52,10 +60,15 @@ func (s *Service) waitForConfirmedTime(ctx context.Context, group *multiraft.Gro
 }
 
 // proposeAtShardTime proposes a gateway's command with the shard's time in place of the gateway's, unless its key has ended.
-func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group, gateway cluster.NodeID, command object.Command) (*object.Result, error) {
+// It fails with untimelyError if the request's deadline does not hold.
+func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group, gateway cluster.NodeID, request *shardrpc.ProposeRequest) (*object.Result, error) {
+	command := *request.Command
 	now, err := s.waitForConfirmedTime(ctx, group, gateway, &command)
 	if err != nil {
 		return nil, err
+	}
+	if !request.IsTimely(now.Latest.UnixMilli()) {
+		return nil, untimelyError(now.Latest.UnixMilli())
 	}
 	if command.Caller.HasEnded(s.config.Control.GetMap(), now.Latest.UnixMilli()) {
 		return &object.Result{Error: object.ErrInvalidAccessKeyID}, nil

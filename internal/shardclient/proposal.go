@@ -10,6 +10,8 @@ import (
 	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
+var errUntimely = errors.New("the proposal did not reach the leader in time")
+
 // Proposal is one request to the log of a target. All its attempts carry the same request ID and, once any of them may
 // have taken effect, the same epoch, so it is applied at most once. A command without a RequestID may be applied again.
 type Proposal struct {
@@ -69,15 +71,24 @@ func (c *Client) sendProposal(ctx context.Context, p *Proposal) (result *object.
 		}
 		p.Command.UnixMilli, p.Command.Version = c.clock.Now().UnixMilli(), c.maps.GetMap().ClusterVersion
 		p.Command.Position = c.getPosition(p.Target, shard)
+		request := &shardrpc.ProposeRequest{Shard: shard, Command: p.Command, HasUnknownOutcome: p.hasUnknownOutcome}
 		if p.Command.IsClientWrite() {
-			if err := object.CheckAbandonment(ctx); err != nil {
+			// The clock was read before this check, so a pause between them cannot extend the deadline.
+			if timeout, err := object.CheckAbandonment(ctx); err != nil {
 				return 0, nil, err
+			} else if timeout > 0 {
+				request.DeadlineUnixMilli = p.Command.UnixMilli + router.clockOffsetMillis.Load() + timeout.Milliseconds()
 			}
 		}
-		response, err := shardrpc.Propose.Call(ctx, c.endpoint, node, &shardrpc.ProposeRequest{Shard: shard, Command: p.Command, HasUnknownOutcome: p.hasUnknownOutcome})
+		response, err := shardrpc.Propose.Call(ctx, c.endpoint, node, request)
 		if err != nil {
 			p.hasUnknownOutcome = p.hasUnknownOutcome || !errors.Is(err, transport.ErrUnreachable)
 			return 0, nil, err
+		}
+		if response.UntimelyUnixMilli != 0 {
+			// A late response only makes the next deadline earlier, so no clock has to be right.
+			router.clockOffsetMillis.Store(response.UntimelyUnixMilli - c.clock.Now().UnixMilli())
+			return 0, nil, errUntimely
 		}
 		if result = response.Result; result != nil && result.Error.Is(object.ErrWrongShard) {
 			return 0, nil, object.ErrWrongShard

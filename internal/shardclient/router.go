@@ -33,6 +33,8 @@ type Router struct {
 	updateTime, firstFailureTime, lastFailureTime atomic.Int64
 	// lastAnswerTime is the value of Client.GetUptime when a leader last served a call.
 	lastAnswerTime atomic.Int64
+	// clockOffsetMillis is how far the shard's time was ahead of this node's clock at the latest untimely proposal.
+	clockOffsetMillis atomic.Int64
 	// awaitedNodes are those of the latest route with any, until a call succeeds. It is immutable.
 	awaitedNodes atomic.Pointer[[]cluster.NodeID]
 

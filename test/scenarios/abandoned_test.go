@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -45,4 +46,38 @@ func TestOldWriteIsProposedOnlyForAClientThatIsKnownToWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLeaderRefusesAProposalThatArrivesAfterItsDeadline(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -time.Hour, time.Hour} {
+		t.Run(clockOffset.String(), func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				leader, gateway, _ := f.getShardMachines()
+				gateway.SetClockOffset(clockOffset)
+				time.Sleep(clockSampleDelay)
+				f.putObject(gateway, "key", objectSize)
+				bucket := f.GetMap().Buckets[bucketName]
+				deleteKey := func(checker object.AbandonmentChecker) error {
+					deletion := &object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: "key"}}}}
+					_, err := gateway.GetNode().Gateway.Mutate(object.WithAbandonmentChecker(t.Context(), checker), bucket, deletion)
+					return err
+				}
+				require.ErrorIs(t, deleteKey(&pausingChecker{}), object.ErrRequestAbandoned)
+				f.requireObjects(leader)
+				f.deleteObject(gateway, "key")
+			})
+		})
+	}
+}
+
+// pausingChecker allows one proposal, and then pauses until its client has left.
+type pausingChecker struct{ hasPaused bool }
+
+func (c *pausingChecker) CheckAbandonment() (time.Duration, error) {
+	if c.hasPaused {
+		return 0, object.ErrRequestAbandoned
+	}
+	c.hasPaused = true
+	time.Sleep(2 * time.Second)
+	return time.Second, nil
 }

@@ -1,6 +1,12 @@
 package object
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// MaxProposalDelay bounds the time from a successful CheckAbandonment to the proposal.
+const MaxProposalDelay = 9 * time.Second
 
 // ErrRequestAbandoned ends a write whose client may have left so long ago that the write could undo newer ones.
 // An earlier proposal of it may have taken effect.
@@ -8,8 +14,8 @@ var ErrRequestAbandoned = newRefusal("RequestAbandoned", "The client may have st
 
 // AbandonmentChecker knows the client of a write.
 type AbandonmentChecker interface {
-	// CheckAbandonment returns ErrRequestAbandoned or nil. It may be called concurrently.
-	CheckAbandonment() error
+	// CheckAbandonment returns for how long the write may still be proposed, or ErrRequestAbandoned. It may be called concurrently.
+	CheckAbandonment() (time.Duration, error)
 }
 
 type abandonmentCheckerKey struct{}
@@ -20,12 +26,12 @@ func WithAbandonmentChecker(ctx context.Context, checker AbandonmentChecker) con
 }
 
 // CheckAbandonment precedes each attempt to propose a client's write. A cancellation of ctx cannot replace it: after a
-// pause of the process, the goroutine that cancels would race with the proposal.
-func CheckAbandonment(ctx context.Context) error {
+// pause of the process, the goroutine that cancels would race with the proposal. The duration is zero if ctx has no checker.
+func CheckAbandonment(ctx context.Context) (time.Duration, error) {
 	if checker, hasChecker := ctx.Value(abandonmentCheckerKey{}).(AbandonmentChecker); hasChecker {
 		return checker.CheckAbandonment()
 	}
-	return nil
+	return 0, nil
 }
 
 // IsClientWrite reports whether the command can change what clients read. Chunks and renewals precede the end of an

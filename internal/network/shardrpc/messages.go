@@ -2,6 +2,8 @@
 package shardrpc
 
 import (
+	"time"
+
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
@@ -155,6 +157,18 @@ type ProposeRequest struct {
 	Command *object.Command `cbor:"2,keyasint,omitempty"`
 	// HasUnknownOutcome means that an earlier proposal of Command may have been applied.
 	HasUnknownOutcome bool `cbor:"3,keyasint,omitempty"`
+	// DeadlineUnixMilli, unless zero, is the shard's time after which the client may have left. The request can be older than
+	// its sender knows, if a pause has caught it on the way to the socket.
+	DeadlineUnixMilli int64 `cbor:"170,keyasint,omitempty" since:"5"`
+}
+
+// maxDeadlineLead exceeds object.MaxProposalDelay by the tolerated error of a sender's estimate of the shard's time.
+const maxDeadlineLead = object.MaxProposalDelay + time.Second
+
+// IsTimely reports whether the request may be proposed at the shard's time. A deadline that is too far ahead would bound nothing.
+func (r *ProposeRequest) IsTimely(nowUnixMilli int64) bool {
+	lead := r.DeadlineUnixMilli - nowUnixMilli
+	return r.DeadlineUnixMilli == 0 || lead >= 0 && lead <= maxDeadlineLead.Milliseconds()
 }
 
 // ProposeResponse is the result of Propose. A refusal means that nothing was proposed.
@@ -163,6 +177,9 @@ type ProposeResponse struct {
 	Refusal Refusal        `cbor:"1,keyasint,omitempty"`
 	Route   *Route         `cbor:"2,keyasint,omitempty"`
 	Result  *object.Result `cbor:"3,keyasint,omitempty"`
+	// UntimelyUnixMilli, unless zero, replaces Result. It is the shard's time, at which ProposeRequest.IsTimely failed.
+	// It has no since tag, because the leader's map may be older than that of the request's sender.
+	UntimelyUnixMilli int64 `cbor:"170,keyasint,omitempty"`
 }
 
 // QueryRequest is the argument of Query and QueryWithBody.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// defaultDisconnectTimeout lets a write outlast an election. The rest of the 10 s covers a pause below minPause.
-	defaultDisconnectTimeout = 9 * time.Second
+	defaultDisconnectTimeout = object.MaxProposalDelay
 	// proxyRetryTimeout is the proxy_next_upstream_timeout of deploy/nginx.conf, which a repeated request has already used.
 	proxyRetryTimeout = 3 * time.Second
 	// maxBufferedBytes exceeds what the sockets and a proxy between a client and the node hold with Linux's defaults.
@@ -118,17 +118,19 @@ func (o *route) mayRunLong() bool {
 }
 
 // CheckAbandonment implements object.AbandonmentChecker.
-func (r *request) CheckAbandonment() error {
+func (r *request) CheckAbandonment() (time.Duration, error) {
 	age, pausedDuration := r.body.age.measureAge(time.Now())
 	switch maxAge := r.getMaxAge(); {
-	case age <= maxAge:
+	case age < maxAge:
+		return maxAge - age, nil
 	case r.http.Context().Err() != nil || r.client.hasEndOfStream():
-		return object.ErrRequestAbandoned.WithMessage("The request has waited for %s, and its client has closed the connection.", age.Round(time.Millisecond))
+		return 0, object.ErrRequestAbandoned.WithMessage("The request has waited for %s, and its client has closed the connection.", age.Round(time.Millisecond))
 	case r.isProxied && (pausedDuration > maxAge || !r.route.mayRunLong()):
 		// nginx also misses an end of stream that arrives while it waits for the node to read.
-		return object.ErrRequestAbandoned.WithMessage("The request has waited for %s behind a proxy, which hides whether its client has left.", age.Round(time.Millisecond))
+		return 0, object.ErrRequestAbandoned.WithMessage("The request has waited for %s behind a proxy, which hides whether its client has left.", age.Round(time.Millisecond))
 	}
-	return nil
+	// The client is still connected.
+	return object.MaxProposalDelay, nil
 }
 
 // delayCancellation makes r.ctx end once the client's stream has ended and the request has getMaxAge, at a shutdown, or with

@@ -18,7 +18,7 @@ import (
 type checkingBackend struct{ Backend }
 
 func (b checkingBackend) Mutate(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
-	if err := object.CheckAbandonment(ctx); err != nil {
+	if _, err := object.CheckAbandonment(ctx); err != nil {
 		return nil, err
 	}
 	return b.Backend.Mutate(ctx, bucket, command)
