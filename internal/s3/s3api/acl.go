@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -261,7 +262,14 @@ func putObjectACL(r *request) error {
 			return r.failVersionUpdate(failure)
 		}
 	}
-	return r.updateVersion(http.StatusOK, update)
+	err = r.updateVersion(http.StatusOK, update)
+	if errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrMethodNotAllowed) {
+		// This only sets the headers that name a delete marker as the cause.
+		if _, readErr := r.getVersion(); readErr == nil {
+			r.responseHeader.Del(versionIDHeader)
+		}
+	}
+	return err
 }
 
 // isPublicByBucket reports whether bucket lets everyone read r.key while that has no ACL of its own.
