@@ -166,6 +166,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Commits and retries
 
+- [A write whose client had left long ago undid newer ones](bug-abandoned-write-undoes-newer-ones.md)
+- [A retry of the SDK for PHP was a new call](bug-php-retry-is-a-new-call.md)
 - [The retry of a successful CreateBucket got 409](bug-retried-bucket-creation-gets-409.md)
 - [Write-offs erased the results of calls](bug-write-offs-erase-call-results.md)
 - [An acknowledged PUT reverted, and an interrupted one blocked its key](bug-acknowledged-put-reverts.md)
@@ -332,6 +334,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### S3 requests
 
+- [A malformed If-None-Match let a write through](bug-malformed-condition-overwrites.md)
+- [A gateway decided from a read, and committed the decision later](bug-decision-precedes-the-commit.md)
 - [Two accepted inputs have no lasting effect](bug-accepted-acl-and-checksum.md)
 - [One blocked link failed bucket calls](bug-blocked-link-fails-bucket-calls.md)
 - [Without the control group, bucket checks failed at random](bug-bucket-check-needs-a-random-shard.md)

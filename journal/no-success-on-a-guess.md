@@ -23,7 +23,7 @@ From each SDK's source. Only botocore, the SDK for Go and the C++ SDK were also 
 | Java 1 and 2 | `java.util.Random` | a JVM does not fork; machines that start from one memory image could repeat IDs |
 | C++ | a thread-local Mersenne Twister | **yes** |
 | Rust | a generator in the client object | **yes**, by reading |
-| PHP | sends `aws-sdk-invocation-id`, which Kavrel does not read | |
+| PHP | `uniqid`, under [another header name](bug-php-retry-is-a-new-call.md) | possibly |
 
 An unknown client counts as one that repeats IDs, because that mistake costs a 503 and the opposite one a write.
 
