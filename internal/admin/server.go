@@ -69,7 +69,7 @@ type Config struct {
 	// ResumeBucketOperation finishes the operation that a bucket's record has in progress.
 	ResumeBucketOperation func(context.Context, *cluster.Bucket) error
 	// UpdateBucket changes a bucket's record and delivers it to every shard.
-	UpdateBucket func(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error
+	UpdateBucket func(ctx context.Context, request *object.BucketRequest, name string, update func(*cluster.Bucket) error) error
 	// Gateway serves the console's objects, and stores what an import reads over the connections of Dial.
 	Gateway s3api.Backend
 	Dial    remote.Dialer

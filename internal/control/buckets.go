@@ -22,14 +22,18 @@ var ErrDeletionAttemptEnded = errors.New("the deletion attempt has ended")
 
 // CreateBucket records a bucket with the name and configuration of template, and assigns its ID, revision and
 // creation time. It returns once every live node knows the bucket, or with ErrBucketExists.
-// Here and in UpdateBucket, call may be nil; otherwise the errors include those of RecordCall.
-func (c *Client) CreateBucket(ctx context.Context, call *object.Call, template cluster.Bucket) (*cluster.Bucket, error) {
+// Here and in UpdateBucket, request may be nil; otherwise the errors include those of RecordCall, ErrCallerEnded and ErrCallerMayHaveEnded.
+func (c *Client) CreateBucket(ctx context.Context, request *object.BucketRequest, template cluster.Bucket) (*cluster.Bucket, error) {
 	// A random ID stays unique even if recovery from a lost majority rolls the control group back.
 	template.ID = cluster.BucketID(rand.Uint64N(math.MaxUint64) + 1)
+	// Only a leader of an earlier release keeps this time.
 	template.Revision, template.CreatedUnixMilli = 1, c.config.Clock.Now().UnixMilli()
 	template.IsRoutedByName = true
-	if err := c.executeAndConfirm(ctx, &command{Call: call, CreateBucket: &template}); err != nil {
+	if err := c.executeAndConfirm(ctx, &command{Call: request.GetCall(), Caller: request.GetCaller(), CreateBucket: &template}); err != nil {
 		return nil, err
+	}
+	if created := c.GetMap().Buckets[template.Name]; created != nil && created.ID == template.ID {
+		return created, nil
 	}
 	return &template, nil
 }
@@ -37,9 +41,13 @@ func (c *Client) CreateBucket(ctx context.Context, call *object.Call, template c
 // UpdateBucket lets modify change a private copy of the newest record, and stores it by compare-and-swap on
 // Revision. modify runs again after a lost race; its error is returned as it is. UpdateBucket returns the new
 // record once every live node has it, or ErrNoSuchBucket.
-func (c *Client) UpdateBucket(ctx context.Context, call *object.Call, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error) {
+func (c *Client) UpdateBucket(ctx context.Context, request *object.BucketRequest, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error) {
 	var updated *cluster.Bucket
 	err := c.compareAndSwap(ctx, func(m *cluster.Map) (*command, error) {
+		// Below cluster.Version5, the command has no caller.
+		if caller := request.GetCaller(); caller.IsRevoked(m) {
+			return nil, newRefusal(ErrCallerEnded, "ID %q", caller.AccessKeyID)
+		}
 		current := m.Buckets[name]
 		if current == nil {
 			return nil, newRefusal(ErrNoSuchBucket, "name %q", name)
@@ -53,7 +61,7 @@ func (c *Client) UpdateBucket(ctx context.Context, call *object.Call, name strin
 		}
 		updated.ID, updated.Name, updated.PrefixDepth = current.ID, current.Name, current.PrefixDepth
 		updated.Revision = current.Revision + 1
-		return &command{Call: call, UpdateBucket: updated}, nil
+		return &command{Call: request.GetCall(), Caller: request.GetCaller(), UpdateBucket: updated}, nil
 	})
 	if err != nil {
 		return nil, err
@@ -86,8 +94,8 @@ func (c *Client) compareAndSwap(ctx context.Context, build func(*cluster.Map) (*
 
 // advanceBucket is UpdateBucket for one step of an operation on bucket, which another bucket of the same name
 // must not receive.
-func (c *Client) advanceBucket(ctx context.Context, bucket *cluster.Bucket, step func(*cluster.Bucket) error) (*cluster.Bucket, error) {
-	return c.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
+func (c *Client) advanceBucket(ctx context.Context, caller object.Caller, bucket *cluster.Bucket, step func(*cluster.Bucket) error) (*cluster.Bucket, error) {
+	return c.UpdateBucket(ctx, &object.BucketRequest{Caller: caller}, bucket.Name, func(current *cluster.Bucket) error {
 		if current.ID != bucket.ID {
 			return newRefusal(ErrNoSuchBucket, "name %q now belongs to another bucket", bucket.Name)
 		}
@@ -98,8 +106,8 @@ func (c *Client) advanceBucket(ctx context.Context, bucket *cluster.Bucket, step
 // BeginBucketDeletion records a deletion attempt, or joins the one in progress. The caller then seals every shard
 // with the result's DeletionAttempt and passes the result to FinishBucketDeletion or CancelBucketDeletion.
 // Unless attempt is zero, it begins or joins only that one, or returns ErrDeletionAttemptEnded.
-func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket, attempt uint64) (*cluster.Bucket, error) {
-	return c.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+func (c *Client) BeginBucketDeletion(ctx context.Context, caller object.Caller, bucket *cluster.Bucket, attempt uint64) (*cluster.Bucket, error) {
+	return c.advanceBucket(ctx, caller, bucket, func(current *cluster.Bucket) error {
 		if attempt != 0 && attempt != SelectDeletionAttempt(current) {
 			return ErrDeletionAttemptEnded
 		}
@@ -113,15 +121,15 @@ func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket
 
 // FinishBucketDeletion removes a bucket that every shard has sealed with bucket.DeletionAttempt. It succeeds if
 // the bucket is already removed, and returns ErrConflict if the attempt was canceled.
-func (c *Client) FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
-	return c.executeAndConfirm(ctx, &command{DeleteBucket: bucket})
+func (c *Client) FinishBucketDeletion(ctx context.Context, caller object.Caller, bucket *cluster.Bucket) error {
+	return c.executeAndConfirm(ctx, &command{Caller: caller, DeleteBucket: bucket})
 }
 
 // CancelBucketDeletion decides that bucket.DeletionAttempt will never finish. Only after it succeeds may the
 // caller unseal every shard with that attempt, and then call FinishBucketUnseal with the same bucket.
 // It returns ErrNoSuchBucket if the deletion finished first.
 func (c *Client) CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
-	_, err := c.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+	_, err := c.advanceBucket(ctx, object.Caller{}, bucket, func(current *cluster.Bucket) error {
 		if !isDeletionActive(current, bucket.DeletionAttempt) {
 			return errUnchanged
 		}
@@ -133,7 +141,7 @@ func (c *Client) CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucke
 
 // FinishBucketUnseal clears the canceled bucket.DeletionAttempt once every shard is unsealed.
 func (c *Client) FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) error {
-	_, err := c.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+	_, err := c.advanceBucket(ctx, object.Caller{}, bucket, func(current *cluster.Bucket) error {
 		if current.DeletionAttempt != bucket.DeletionAttempt || !current.IsDeletionCanceled {
 			return errUnchanged
 		}
@@ -146,7 +154,7 @@ func (c *Client) FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket)
 // FinishBucketDelivery records that every shard has applied bucket.Revision, and makes any PendingVersioning current.
 // It returns ErrConflict if a change is pending at a later revision, which must be delivered instead.
 func (c *Client) FinishBucketDelivery(ctx context.Context, bucket *cluster.Bucket) error {
-	_, err := c.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+	_, err := c.advanceBucket(ctx, object.Caller{}, bucket, func(current *cluster.Bucket) error {
 		if !current.NeedsDelivery() {
 			return errUnchanged
 		}

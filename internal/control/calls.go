@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -13,7 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
-// attemptsPerRotation is the number of recorded attempts between rotations of the call records.
+// attemptsPerRotation is the least number of recorded attempts between rotations of the call records.
 const attemptsPerRotation = 16384
 
 // CallResult is the outcome of an SDK's call on a bucket.
@@ -34,6 +35,8 @@ type callRow = object.CallRecord[CallResult]
 type callWindowRow struct {
 	Window       object.CallWindow `cbor:"1,keyasint,omitempty"`
 	AttemptCount uint64            `cbor:"2,keyasint,omitempty"`
+	// StartUnixMilli is not before the start of Window.Generation. It is zero below cluster.Version5.
+	StartUnixMilli int64 `cbor:"110,keyasint,omitempty"`
 }
 
 // RecordCall makes result the outcome of call, or returns ErrCallRepeated or ErrCallExpired.
@@ -61,6 +64,9 @@ func makeCallKey(generation uint64, key object.CallKey) []byte {
 
 // computeDeltaOnce is computeDelta that refuses a duplicate of the command's call, and records the call in batch.
 func (c *command) computeDeltaOnce(batch *pebble.Batch, m *cluster.Map) (change *delta, refused *refusal, err error) {
+	if refused := c.checkCaller(m); refused != nil {
+		return nil, refused, nil
+	}
 	if c.Call == nil || c.checkSupported(m) != nil {
 		change, refused = c.computeDelta(m)
 		return change, refused, nil
@@ -95,7 +101,7 @@ func (c *command) computeDeltaOnce(batch *pebble.Batch, m *cluster.Map) (change 
 		row.Result.FollowsSuccess = replaced.Result.Error == nil || replaced.Result.FollowsSuccess
 	}
 	row.AddAttempt(c.Call, &state.Window, latestUnixMilli)
-	return change, refused, state.storeCall(batch, keys, row, earliestUnixMilli)
+	return change, refused, state.storeCall(batch, m, c, keys, row, earliestUnixMilli)
 }
 
 func (s *callWindowRow) getCall(batch *pebble.Batch, key object.CallKey, row *callRow) (isFound bool, err error) {
@@ -107,15 +113,32 @@ func (s *callWindowRow) getCall(batch *pebble.Batch, key object.CallKey, row *ca
 	return isFound, err
 }
 
-func (s *callWindowRow) storeCall(batch *pebble.Batch, keys []object.CallKey, row *callRow, nowUnixMilli int64) (err error) {
+// storeCall records row, which c has caused, under keys. version4UnixMilli decides the rotation below cluster.Version5.
+func (s *callWindowRow) storeCall(batch *pebble.Batch, m *cluster.Map, c *command, keys []object.CallKey, row *callRow, version4UnixMilli int64) (err error) {
 	for _, key := range keys {
 		err = errors.Join(err, batch.Set(makeCallKey(s.Window.Generation, key), codec.Marshal(row), nil))
 	}
-	if s.AttemptCount++; s.AttemptCount%attemptsPerRotation == 0 {
-		if dropped, isRotated := s.Window.Rotate(nowUnixMilli); isRotated {
-			prefix := makeCallPrefix(dropped)
-			err = errors.Join(err, batch.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), nil))
-		}
+	var dropped uint64
+	var isRotated bool
+	if s.AttemptCount++; m.ClusterVersion >= cluster.Version5 {
+		dropped, isRotated = s.rotateByAge(c)
+	} else if s.AttemptCount%attemptsPerRotation == 0 {
+		dropped, isRotated = s.Window.Rotate(version4UnixMilli)
+	}
+	if isRotated {
+		prefix := makeCallPrefix(dropped)
+		err = errors.Join(err, batch.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), nil))
 	}
 	return errors.Join(err, batch.Set(makeCallWindowKey(), codec.Marshal(s), nil))
+}
+
+// rotateByAge drops the previous generation only object.GenerationRetention after its end, whatever the rate of calls.
+func (s *callWindowRow) rotateByAge(c *command) (droppedGeneration uint64, isRotated bool) {
+	// A start in the future came from a wrong clock, and would prevent every rotation.
+	s.StartUnixMilli = min(cmp.Or(s.StartUnixMilli, c.UnixMilli), c.UnixMilli)
+	if s.AttemptCount%attemptsPerRotation != 0 || c.EarliestUnixMilli < s.StartUnixMilli+object.GenerationRetention.Milliseconds() {
+		return 0, false
+	}
+	s.StartUnixMilli = c.UnixMilli
+	return s.Window.DropOldGeneration(c.EarliestUnixMilli), true
 }

@@ -9,8 +9,14 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
-// maxRecentLinkCount bounds the chain of a node's copy of the map, and that of a message. A control replica has every link.
-const maxRecentLinkCount = 4096
+const (
+	// maxRecentLinkCount bounds the chain of a node's copy of the map, and that of a message.
+	maxRecentLinkCount = 4096
+	// maxReplicaLinkCount bounds the chain of a control replica from cluster.Version5 on, to 16 MiB.
+	maxReplicaLinkCount = 1 << 20
+	// maxDroppedLinkCount bounds the rows that one change deletes from a longer chain of an earlier version.
+	maxDroppedLinkCount = 64
+)
 
 // chain lists the hashes of consecutive maps by ascending version. A link also covers the versions before the next
 // one, which a recovery has skipped or an epoch of cluster.Version3 has had. Shared elements are immutable.
@@ -28,6 +34,11 @@ func (c chain) findIndex(version uint64) int {
 // listRecent returns the links that cover the versions from firstVersion on, up to the last maxRecentLinkCount.
 func (c chain) listRecent(firstVersion uint64) chain {
 	return slices.Clip(c[max(c.findIndex(firstVersion), len(c)-maxRecentLinkCount, 0):])
+}
+
+// dropExcessLinks returns c without some of the links that precede the last maxReplicaLinkCount.
+func (c chain) dropExcessLinks() chain {
+	return c[min(max(len(c)-maxReplicaLinkCount, 0), maxDroppedLinkCount):]
 }
 
 // extend returns c and the later links of next, which continues c. It returns next if links are missing between them.

@@ -147,6 +147,25 @@ func TestControlReplicaComparesMapsThatAreOlderThanANodesChain(t *testing.T) {
 	require.ErrorIs(t, err, ErrForkedMap)
 }
 
+func TestChainOfAControlReplicaIsBounded(t *testing.T) {
+	b := newTestBranch(cluster.Version5)
+	for version := range uint64(maxReplicaLinkCount + maxDroppedLinkCount) {
+		b.Map.Version, b.Map.Hash = version+1, version+1
+		b.Chain = append(b.Chain, b.Map.GetPosition().GetLink())
+	}
+	leader := newMachineAt(t, b)
+	newest := leader.applyInTerm(1, makeKeyCreation("first", "secret"), makeKeyCreation("second", "secret"), makeKeyCreation("third", "secret"))
+	require.Equal(t, newest.Map.Version-maxReplicaLinkCount+1, newest.Chain[0].Version)
+	leader.reload()
+	require.True(t, slices.Equal(newest.Chain, leader.history.getBranch().Chain), "the stored chain differs")
+
+	oldest := newTestBranch(cluster.Version5)
+	oldest.Map.ClusterID, oldest.Map.Hash, oldest.Chain = b.Map.ClusterID, b.Chain[0].Hash, b.Chain[:1]
+	_, err := installOn(t, oldest, leader.history.getDeltaSince(oldest.Map.Version))
+	require.ErrorIs(t, err, errUnprovenMap, "only installFromControlGroup accepts a map without a proof")
+	require.True(t, newest.Includes(oldest.Map.GetPosition()))
+}
+
 func TestUpgradeConvertsTheBoundedRecordsOfVersion3(t *testing.T) {
 	s := newMachineAt(t, newTestBranch(cluster.Version3))
 	first := s.applyInTerm(1, makeKeyCreation("first", "secret"))

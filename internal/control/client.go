@@ -25,6 +25,8 @@ const (
 	callTimeout   = 3 * time.Second
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
+	// maxMinIndexAge is far less than the control group needs to apply maxOutcomeCount requests.
+	maxMinIndexAge = 100 * time.Millisecond
 )
 
 var (
@@ -42,6 +44,9 @@ type Client struct {
 	mu sync.Mutex
 	// leaderHint is the node that last answered for the control group.
 	leaderHint cluster.NodeID
+	// minIndex is the last leaderResponse.MinIndex, and minIndexTime the time of its arrival.
+	minIndex     uint64
+	minIndexTime time.Time
 }
 
 // SyncMap returns a map that includes every change committed before the call, or ErrUnavailable.
@@ -84,16 +89,47 @@ func (c *Client) runSyncs() {
 
 // execute commits change exactly once, however often it has to be sent, and returns its refusal.
 func (c *Client) execute(ctx context.Context, change *command) error {
-	// Settlements are idempotent, and too many to remember.
-	if change.Settle == nil && change.SettleMany == nil {
-		change.RequestID = rand.Uint64N(math.MaxUint64) + 1
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	err := c.identifyRequest(ctx, change)
+	if err == nil {
+		err = c.callLeader(ctx, leaderRequest{Command: change})
 	}
-	err := c.callLeader(ctx, leaderRequest{Command: change})
 	// The recovery has discarded the change, if a leader that is not excluded yet has made it.
 	if c.GetExclusion() != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, ErrExcluded)
 	}
+	if errors.Is(err, ErrRequestExpired) {
+		// It is no refusal of the change, which an earlier copy of the request may have made.
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	}
 	return err
+}
+
+// identifyRequest sets the fields by which the control group recognizes or refuses a second copy of change.
+func (c *Client) identifyRequest(ctx context.Context, change *command) error {
+	// Settlements are idempotent, and too many to remember.
+	if change.Settle != nil || change.SettleMany != nil {
+		return nil
+	}
+	change.RequestID = rand.Uint64N(math.MaxUint64) + 1
+	if m := c.GetMap(); m == nil || m.ClusterVersion < cluster.Version5 {
+		change.Caller = object.Caller{}
+		return nil
+	}
+	if _, age := c.getMinIndex(); age > maxMinIndexAge {
+		if err := c.callLeader(ctx, leaderRequest{}); err != nil {
+			return err
+		}
+	}
+	change.MinIndex, _ = c.getMinIndex()
+	return nil
+}
+
+func (c *Client) getMinIndex() (index uint64, age time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.minIndex, time.Since(c.minIndexTime)
 }
 
 func (c *Client) executeAndConfirm(ctx context.Context, change *command) error {
@@ -163,7 +199,9 @@ func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*l
 			return nil, cmp.Or(c.installFromControlGroup(ctx, response.Delta), errRecoveryTaken)
 		case response.IsServed:
 			c.mu.Lock()
-			c.leaderHint = node
+			if c.leaderHint = node; response.MinIndex != 0 {
+				c.minIndex, c.minIndexTime = response.MinIndex, time.Now()
+			}
 			c.mu.Unlock()
 			return response, nil
 		default:

@@ -17,6 +17,14 @@ type command struct {
 	UnixMilli int64 `cbor:"3,keyasint,omitempty"`
 	// Call, unless nil, is the S3 client's call that a CreateBucket, UpdateBucket or RecordCall finishes.
 	Call *object.Call `cbor:"60,keyasint,omitzero"`
+	// MinIndex, unless zero, is not above the log index of any copy of the request.
+	MinIndex uint64 `cbor:"110,keyasint,omitempty" since:"5"`
+	// Caller is the access key of the S3 request that has caused the command.
+	Caller object.Caller `cbor:"120,keyasint,omitzero" since:"5"`
+	// EarliestUnixMilli and LatestUnixMilli are the voters' cluster.TimeInterval. From cluster.Version5 on, the leader sets them
+	// if needsClusterTime is true.
+	EarliestUnixMilli int64 `cbor:"170,keyasint,omitempty"`
+	LatestUnixMilli   int64 `cbor:"171,keyasint,omitempty"`
 	// Epoch begins with the command, unless that continues the map's. It is set only at cluster.Version3.
 	Epoch cluster.Epoch `cbor:"70,keyasint,omitzero"`
 
@@ -184,6 +192,22 @@ func (c *command) checkSupported(m *cluster.Map) *refusal {
 		return newRefusal(ErrUnsupported, "it needs version %d, and the cluster has %d", c.RequiredVersion, m.ClusterVersion)
 	case c.getAction() == nil:
 		return newRefusal(ErrUnsupported, "this release does not know it")
+	}
+	return nil
+}
+
+// needsClusterTime reports whether the effect of c depends on a time that no single clock may decide.
+func (c *command) needsClusterTime() bool {
+	return c.Call != nil || c.Caller.ExpiresUnixMilli != 0 || c.CreateBucket != nil || c.DeleteBucket != nil || c.CreateAccessKey != nil
+}
+
+// checkCaller refuses a command whose access key has ended. m may be nil.
+func (c *command) checkCaller(m *cluster.Map) *refusal {
+	switch {
+	case c.Caller.HasEnded(m, c.EarliestUnixMilli):
+		return newRefusal(ErrCallerEnded, "ID %q", c.Caller.AccessKeyID)
+	case c.Caller.HasEnded(m, c.LatestUnixMilli):
+		return newRefusal(ErrCallerMayHaveEnded, "ID %q", c.Caller.AccessKeyID)
 	}
 	return nil
 }

@@ -41,6 +41,12 @@ const (
 	ErrCallExpired
 	// ErrNoSpace means that the leader, and so every voter that could replace it, has a full metadata volume.
 	ErrNoSpace
+	// ErrRequestExpired means that the outcome of an earlier copy of the request may have been dropped. Client returns ErrUnavailable for it.
+	ErrRequestExpired
+	// ErrCallerEnded means that the access key of the S3 request is revoked or has expired.
+	ErrCallerEnded
+	// ErrCallerMayHaveEnded means that the clocks disagree on whether that key has expired.
+	ErrCallerMayHaveEnded
 )
 
 func (c Code) Error() string {
@@ -62,6 +68,9 @@ func (c Code) Error() string {
 		ErrCallRepeated:       "call already has an outcome",
 		ErrCallExpired:        "request was signed too long ago to be told from a duplicate",
 		ErrNoSpace:            "metadata volume is full",
+		ErrRequestExpired:     "request was sent too long ago to be told from a duplicate",
+		ErrCallerEnded:        "access key is revoked or has expired",
+		ErrCallerMayHaveEnded: "access key has expired by some of the nodes' clocks",
 	}
 	if c == 0 || int(c) >= len(messages) {
 		return fmt.Sprintf("control refusal %d", uint8(c))

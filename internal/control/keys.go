@@ -20,6 +20,7 @@ const (
 func (c *Client) CreateAccessKey(ctx context.Context, template cluster.AccessKey) (*cluster.AccessKey, error) {
 	template.ID = cmp.Or(template.ID, ("KV" + rand.Text())[:accessKeyIDLength])
 	template.Secret = cmp.Or(template.Secret, (rand.Text() + rand.Text())[:secretLength])
+	// Only a leader of an earlier release keeps this time.
 	template.CreatedUnixMilli = time.Now().UnixMilli()
 	if requiredVersion, feature := getRequiredKeyVersion(&template); requiredVersion != 0 {
 		m, err := c.SyncMap(ctx)
@@ -33,7 +34,7 @@ func (c *Client) CreateAccessKey(ctx context.Context, template cluster.AccessKey
 	if err := c.executeAndConfirm(ctx, &command{CreateAccessKey: &template}); err != nil {
 		return nil, err
 	}
-	return &template, nil
+	return cmp.Or(c.GetMap().AccessKeys[template.ID], &template), nil
 }
 
 // RevokeAccessKey deletes a key, or returns ErrNoSuchKey. It returns the sorted names of the nodes that did not

@@ -72,7 +72,7 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 		err = newRefusal(ErrNoSpace, "node %q has no space for more buckets, keys or settings", l.self.Name)
 	case history.exceedsSizeLimit(request.Command):
 		err = newRefusal(ErrInvalidArgument, "the buckets, their settings and the access keys would exceed %d MiB together; delete some first", maxRecordBytes>>20)
-	case request.Command.Call != nil, request.Command.DeleteBucket != nil:
+	case request.Command.needsClusterTime():
 		err = l.proposeAtClusterTime(ctx, group, *request.Command)
 	case request.Command.Register != nil:
 		err = l.admitNode(ctx, group, *request.Command)
@@ -88,7 +88,7 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 	if err != nil && !errors.As(err, &response.Refusal) {
 		return nil, err
 	}
-	response.Delta = history.getDeltaSince(request.MapVersion)
+	response.Delta, response.MinIndex = history.getDeltaSince(request.MapVersion), group.GetStateMachine().(*machine).minIndex.Load()
 	return response, nil
 }
 
@@ -111,7 +111,7 @@ func (l *leader) answerAcrossRecoveries(ctx context.Context, group *multiraft.Gr
 	}
 }
 
-// proposeAtClusterTime is propose for a command whose time decides which calls are remembered.
+// proposeAtClusterTime is propose for a command that needsClusterTime. It dates a new bucket or access key.
 func (l *leader) proposeAtClusterTime(ctx context.Context, group *multiraft.Group, change command) error {
 	// The timeout starts first, so that a pause of the process after the reading cannot commit an old UnixMilli.
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -121,6 +121,17 @@ func (l *leader) proposeAtClusterTime(ctx context.Context, group *multiraft.Grou
 		return err
 	}
 	change.UnixMilli = now.Latest.UnixMilli()
+	if getMachineHistory(group).getMap().ClusterVersion >= cluster.Version5 {
+		change.EarliestUnixMilli, change.LatestUnixMilli = now.Earliest.UnixMilli(), change.UnixMilli
+	}
+	// A request from this node shares its records with the caller.
+	if change.CreateBucket != nil {
+		change.CreateBucket = new(*change.CreateBucket)
+		change.CreateBucket.CreatedUnixMilli = change.UnixMilli
+	} else if change.CreateAccessKey != nil {
+		change.CreateAccessKey = new(*change.CreateAccessKey)
+		change.CreateAccessKey.CreatedUnixMilli = change.UnixMilli
+	}
 	return propose(ctx, group, change)
 }
 

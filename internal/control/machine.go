@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
-// maxOutcomeCount is how many later requests may be applied before a retry is no longer recognized.
+// maxOutcomeCount is how many later requests may be applied before a retry is refused with ErrRequestExpired.
 const maxOutcomeCount = 8192
 
 // outcome is the result of applying a command.
@@ -22,7 +23,7 @@ type outcome struct {
 	Refusal   *refusal `cbor:"2,keyasint,omitempty"`
 }
 
-// machine is the state machine of the control group. Other goroutines read only history. It publishes a map
+// machine is the state machine of the control group. Other goroutines read only history and minIndex. It publishes a map
 // during Apply, which is safe because the entry is committed whether or not this node keeps its batch.
 type machine struct {
 	history  *history
@@ -31,6 +32,8 @@ type machine struct {
 	outcomes       map[uint64]*outcome
 	outcomeIndexes []uint64
 	requestIndexes map[uint64]uint64
+	// minIndex follows the last of outcomeIndexes. It is a valid command.MinIndex for each request that has not been sent yet.
+	minIndex atomic.Uint64
 }
 
 func newMachine(onChange func()) *machine { return &machine{history: newHistory(), onChange: onChange} }
@@ -48,9 +51,11 @@ func (s *machine) Load(reader pebble.Reader) error {
 		return fmt.Errorf("read request outcomes: %w", err)
 	}
 	s.outcomeIndexes = slices.Sorted(maps.Keys(s.outcomes))
-	for index, remembered := range s.outcomes {
-		s.requestIndexes[remembered.RequestID] = index
+	minIndex := uint64(1)
+	for _, index := range s.outcomeIndexes {
+		s.requestIndexes[s.outcomes[index].RequestID], minIndex = index, index+1
 	}
+	s.minIndex.Store(minIndex)
 	s.history.publish(b, nil)
 	s.onChange()
 	return nil
@@ -70,6 +75,9 @@ func (s *machine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error)
 	if index, isRetry := s.requestIndexes[request.RequestID]; isRetry {
 		return s.outcomes[index], nil
 	}
+	if request.MinIndex != 0 && len(s.outcomeIndexes) == maxOutcomeCount && request.MinIndex < s.outcomeIndexes[0] {
+		return &outcome{Refusal: newRefusal(ErrRequestExpired, "%d other requests have been applied since it was first sent", maxOutcomeCount)}, nil
+	}
 	change, refused, err := request.computeDeltaOnce(batch, m)
 	if err != nil {
 		return nil, err
@@ -78,13 +86,16 @@ func (s *machine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error)
 		if request.Epoch.ID != 0 && !change.isFull() && change.Header.ClusterVersion < cluster.Version4 {
 			change.trackHistory(m, request.Epoch)
 		}
-		if err := trackPredecessors(batch, m, change, request.UnixMilli); err != nil {
+		if err := request.trackPredecessors(batch, m, change); err != nil {
 			return nil, err
 		}
 		if m != nil && change.Header.ClusterVersion >= cluster.Version4 {
 			change = b.appendHash(change, entry.Data)
 		}
 		next := b.applyDelta(change)
+		if next.Map.ClusterVersion >= cluster.Version5 {
+			next.Chain = next.Chain.dropExcessLinks()
+		}
 		if err := writeBranch(batch, makeReplicatedMapPrefix(), b, next, change); err != nil {
 			return nil, err
 		}
@@ -101,6 +112,7 @@ func (s *machine) rememberOutcome(batch *pebble.Batch, index uint64, result *out
 	rows := map[uint64]*outcome{index: result}
 	s.outcomes[index], s.requestIndexes[result.RequestID] = result, index
 	s.outcomeIndexes = append(s.outcomeIndexes, index)
+	s.minIndex.Store(index + 1)
 	if len(s.outcomeIndexes) > maxOutcomeCount {
 		oldest := s.outcomeIndexes[0]
 		s.outcomeIndexes, rows[oldest] = s.outcomeIndexes[1:], nil

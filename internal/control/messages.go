@@ -73,6 +73,8 @@ type leaderResponse struct {
 	Delta *delta `cbor:"4,keyasint,omitempty"`
 	// SenderRefusal, without IsServed, means that the caller is gone and must stop.
 	SenderRefusal *refusal `cbor:"5,keyasint,omitempty"`
+	// MinIndex, unless zero, is a valid command.MinIndex for the caller's later requests.
+	MinIndex uint64 `cbor:"110,keyasint,omitempty" since:"5"`
 }
 
 type fetchRequest struct {

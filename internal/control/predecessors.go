@@ -12,8 +12,8 @@ import (
 )
 
 // trackPredecessors stores the routing of the bucket that change deletes from m, and sets Predecessors in each bucket that
-// it adds. The routing is stored as a call record, so the rotation of those bounds its space.
-func trackPredecessors(batch *pebble.Batch, m *cluster.Map, change *delta, nowUnixMilli int64) error {
+// it adds. The routing is stored as a call record, so it is kept for at least object.GenerationRetention.
+func (c *command) trackPredecessors(batch *pebble.Batch, m *cluster.Map, change *delta) error {
 	if m == nil || m.ClusterVersion < cluster.Version3 || len(change.Buckets) == 0 {
 		return nil
 	}
@@ -27,8 +27,8 @@ func trackPredecessors(batch *pebble.Batch, m *cluster.Map, change *delta, nowUn
 		switch {
 		case next == nil:
 			// A deletion changes no other bucket.
-			row.Result.Predecessors = append(slices.Clone(previous.Predecessors), previous.MakePredecessor(nowUnixMilli))
-			return state.storeCall(batch, []object.CallKey{key}, row, min(nowUnixMilli, state.Window.LatestUnixMilli))
+			row.Result.Predecessors = append(slices.Clone(previous.Predecessors), previous.MakePredecessor(c.UnixMilli))
+			return state.storeCall(batch, m, c, []object.CallKey{key}, row, min(c.UnixMilli, state.Window.LatestUnixMilli))
 		case previous == nil:
 			if _, err := state.getCall(batch, key, row); err != nil {
 				return err

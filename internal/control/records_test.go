@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 func createBucket(t *testing.T, node *testNode, name string) *cluster.Bucket {
@@ -45,21 +46,21 @@ func TestBucketDeletionEitherFinishesOrIsCanceled(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 		node, ctx := c.nodes[0], t.Context()
 		bucket := createBucket(t, node, "photos")
-		first, err := node.BeginBucketDeletion(ctx, bucket, 0)
+		first, err := node.BeginBucketDeletion(ctx, object.Caller{}, bucket, 0)
 		require.NoError(t, err)
 		require.Len(t, slices.DeleteFunc(slices.Clone(c.nodes), (*testNode).IsLeader), len(c.nodes)-1, "one node would resume the deletion")
 		require.NoError(t, node.CancelBucketDeletion(ctx, first))
-		require.ErrorIs(t, node.FinishBucketDeletion(ctx, first), ErrConflict)
+		require.ErrorIs(t, node.FinishBucketDeletion(ctx, object.Caller{}, first), ErrConflict)
 
-		second, err := node.BeginBucketDeletion(ctx, bucket, 0)
+		second, err := node.BeginBucketDeletion(ctx, object.Caller{}, bucket, 0)
 		require.NoError(t, err)
 		require.Greater(t, second.DeletionAttempt, first.DeletionAttempt)
 		require.NoError(t, node.FinishBucketUnseal(ctx, first))
-		require.ErrorIs(t, node.FinishBucketDeletion(ctx, first), ErrConflict)
-		require.NoError(t, node.FinishBucketDeletion(ctx, second))
+		require.ErrorIs(t, node.FinishBucketDeletion(ctx, object.Caller{}, first), ErrConflict)
+		require.NoError(t, node.FinishBucketDeletion(ctx, object.Caller{}, second))
 
 		recreated := createBucket(t, node, "photos")
-		require.NoError(t, node.FinishBucketDeletion(ctx, second))
+		require.NoError(t, node.FinishBucketDeletion(ctx, object.Caller{}, second))
 		require.ErrorIs(t, node.CancelBucketDeletion(ctx, second), ErrNoSuchBucket)
 		require.Equal(t, recreated, c.nodes[2].GetMap().Buckets["photos"])
 	})

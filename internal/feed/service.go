@@ -40,7 +40,7 @@ type Objects interface {
 	siteapi.Gateway
 	DownloadInBackground(ctx context.Context, bucket *cluster.Bucket, query *object.Query, start object.StartDownload) error
 	CopyInBackground(ctx context.Context, content *object.StoredContent, writer io.Writer) error
-	UpdateBucket(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error
+	UpdateBucket(ctx context.Context, request *object.BucketRequest, name string, update func(*cluster.Bucket) error) error
 }
 
 // Config configures Start.

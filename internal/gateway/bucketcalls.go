@@ -23,8 +23,9 @@ func (g *Gateway) finishBucketCall(ctx context.Context, call *object.Call, err e
 		}
 		return first.Error.AsError()
 	}
-	if err == nil {
-		return nil
+	// The end of a session is no outcome of its call, which the client may repeat with renewed credentials.
+	if err == nil || isRefusalOfCaller(err) {
+		return convertControlError(err)
 	}
 	_, err = g.recordBucketCall(ctx, call, control.CallResult{}, convertControlError(err), isEquivalent)
 	return err

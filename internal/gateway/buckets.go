@@ -19,21 +19,21 @@ import (
 const maxDeliveryCount = 8
 
 // CreateBucket creates a bucket like template. It implements s3api.Backend.
-func (g *Gateway) CreateBucket(ctx context.Context, call *object.Call, template *cluster.Bucket) error {
-	_, err := g.control.CreateBucket(ctx, call, *template)
-	return g.finishBucketCall(ctx, call, err, func(firstError *object.Error) bool {
+func (g *Gateway) CreateBucket(ctx context.Context, request *object.BucketRequest, template *cluster.Bucket) error {
+	_, err := g.control.CreateBucket(ctx, request, *template)
+	return g.finishBucketCall(ctx, request.GetCall(), err, func(firstError *object.Error) bool {
 		current := g.GetMap().Buckets[template.Name]
 		return current != nil && current.MatchesTemplate(template) && (firstError == nil || firstError.Is(object.ErrBucketAlreadyOwnedByYou))
 	})
 }
 
 // UpdateBucket changes a bucket's record and delivers it to every shard. It implements s3api.Backend.
-func (g *Gateway) UpdateBucket(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error {
-	_, err := g.control.UpdateBucket(ctx, call, name, func(bucket *cluster.Bucket) error {
+func (g *Gateway) UpdateBucket(ctx context.Context, request *object.BucketRequest, name string, update func(*cluster.Bucket) error) error {
+	_, err := g.control.UpdateBucket(ctx, request, name, func(bucket *cluster.Bucket) error {
 		bucket.HasPendingSettings = true
 		return update(bucket)
 	})
-	err = g.finishBucketCall(ctx, call, err, func(firstError *object.Error) bool {
+	err = g.finishBucketCall(ctx, request.GetCall(), err, func(firstError *object.Error) bool {
 		return firstError == nil && isUpdateApplied(g.GetMap().Buckets[name], update)
 	})
 	// The map has the change, whichever attempt of the call made it.
@@ -52,35 +52,37 @@ func (g *Gateway) ResumeBucketOperation(ctx context.Context, bucket *cluster.Buc
 	case bucket.IsDeletionCanceled:
 		return g.undoDeletion(ctx, bucket)
 	}
-	if err := g.finishDeletion(ctx, bucket); !errors.Is(err, object.ErrBucketNotEmpty) {
+	if err := g.finishDeletion(ctx, object.Caller{}, bucket); !errors.Is(err, object.ErrBucketNotEmpty) {
 		return err
 	}
 	return nil
 }
 
-// finishDeletion seals every shard and removes the bucket. If any shard fails, it cancels the attempt.
-func (g *Gateway) finishDeletion(ctx context.Context, bucket *cluster.Bucket) error {
+// finishDeletion seals every shard and removes the bucket. If any shard fails, or caller has ended, it cancels the attempt.
+func (g *Gateway) finishDeletion(ctx context.Context, caller object.Caller, bucket *cluster.Bucket) error {
 	clusterMap, err := g.control.SyncMap(ctx)
 	if err != nil || findBucket(clusterMap, bucket) == nil {
 		return err
 	}
 	seal := &object.SealBucket{Attempt: bucket.DeletionAttempt, MapVersion: clusterMap.Version}
-	sealError := g.broadcastCommand(ctx, bucket, object.Command{SealBucket: seal})
-	if sealError == nil {
-		return g.control.FinishBucketDeletion(ctx, bucket)
+	cause := g.broadcastCommand(ctx, bucket, object.Command{SealBucket: seal})
+	if cause == nil {
+		if cause = g.control.FinishBucketDeletion(ctx, caller, bucket); !isRefusalOfCaller(cause) {
+			return cause
+		}
 	}
 	err = g.control.CancelBucketDeletion(ctx, bucket)
 	if errors.Is(err, control.ErrNoSuchBucket) {
 		return nil
 	}
 	if err != nil {
-		// The reconciler may still finish the attempt, so sealError is not its outcome.
+		// The reconciler may still finish the attempt, so cause is not its outcome.
 		return err
 	}
 	if err := g.undoDeletion(ctx, bucket); err != nil {
 		g.logger.Warn("bucket deletion is left to the reconciler", "bucket", bucket.Name, "error", err)
 	}
-	return sealError
+	return cause
 }
 
 func (g *Gateway) undoDeletion(ctx context.Context, bucket *cluster.Bucket) error {
@@ -211,6 +213,10 @@ func findBucket(clusterMap *cluster.Map, bucket *cluster.Bucket) *cluster.Bucket
 	return nil
 }
 
+func isRefusalOfCaller(err error) bool {
+	return errors.Is(err, control.ErrCallerEnded) || errors.Is(err, control.ErrCallerMayHaveEnded)
+}
+
 func convertControlError(err error) error {
 	var s3Error *object.Error
 	switch {
@@ -220,6 +226,8 @@ func convertControlError(err error) error {
 		return object.ErrBucketAlreadyOwnedByYou
 	case errors.Is(err, control.ErrNoSuchBucket):
 		return object.ErrNoSuchBucket
+	case errors.Is(err, control.ErrCallerEnded):
+		return object.ErrInvalidAccessKeyID
 	case errors.Is(err, control.ErrNoSpace):
 		return object.ErrInsufficientStorage.WithMessage("The control group refused the change: %v.", err)
 	case errors.Is(err, control.ErrInvalidArgument):

@@ -55,7 +55,7 @@ func TestQueriesWithTheRecordOfADeletedBucketFail(t *testing.T) {
 			start := func(*object.QueryResult) (io.Writer, error) { return nil, nil }
 			require.ErrorIs(t, c.gateway.Download(t.Context(), c.bucket, get, start), expected)
 		}
-		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), c.bucket, 0)
+		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), object.Caller{}, c.bucket, 0)
 		require.NoError(t, err)
 		require.NoError(t, c.gateway.broadcastCommand(t.Context(), pending, object.Command{SealBucket: &object.SealBucket{Attempt: pending.DeletionAttempt}}))
 		requireQueryErrors(nil)
@@ -70,7 +70,7 @@ func TestQueriesWithTheRecordOfADeletedBucketFail(t *testing.T) {
 func TestResumedDeletionOfNonEmptyBucketIsUndone(t *testing.T) {
 	runCluster(t, 8, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("kept", nil))
-		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), c.bucket, 0)
+		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), object.Caller{}, c.bucket, 0)
 		require.NoError(t, err)
 		for shard := range cluster.GroupID(8) {
 			seal := &object.Command{Bucket: object.NewBucketState(pending), SealBucket: &object.SealBucket{Attempt: pending.DeletionAttempt}}
@@ -120,9 +120,9 @@ type interruptedControl struct {
 	afterBegin func()
 }
 
-func (c interruptedControl) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket, attempt uint64) (*cluster.Bucket, error) {
+func (c interruptedControl) BeginBucketDeletion(ctx context.Context, caller object.Caller, bucket *cluster.Bucket, attempt uint64) (*cluster.Bucket, error) {
 	defer c.afterBegin()
-	return c.Control.BeginBucketDeletion(ctx, bucket, attempt)
+	return c.Control.BeginBucketDeletion(ctx, caller, bucket, attempt)
 }
 
 func (interruptedControl) CancelBucketDeletion(context.Context, *cluster.Bucket) error {

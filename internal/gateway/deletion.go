@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -19,11 +20,11 @@ import (
 const maxDeletionStepCount = 32
 
 // DeleteBucket deletes an empty bucket. It implements s3api.Backend.
-func (g *Gateway) DeleteBucket(ctx context.Context, call *object.Call, name string) error {
+func (g *Gateway) DeleteBucket(ctx context.Context, request *object.BucketRequest, name string) error {
 	var step control.CallResult
-	followsSuccess := false
+	call, caller, followsSuccess := request.GetCall(), request.GetCaller(), false
 	for range maxDeletionStepCount {
-		bucket, err := g.findDeletionTarget(ctx, call, name, &step)
+		bucket, err := g.findDeletionTarget(ctx, request, call, name, &step)
 		if followsSuccess = followsSuccess || step.FollowsSuccess; followsSuccess && errors.Is(err, object.ErrBucketNotEmpty) {
 			return object.ErrAmbiguousCall
 		}
@@ -31,14 +32,14 @@ func (g *Gateway) DeleteBucket(ctx context.Context, call *object.Call, name stri
 			return err
 		}
 		// Seals block writes, so the attempt is finished or undone even if the client disconnects.
-		if bucket, err = g.control.BeginBucketDeletion(context.WithoutCancel(ctx), bucket, step.DeletionAttempt); err == nil {
-			err = g.finishDeletion(g.tasks.Context(), bucket)
+		if bucket, err = g.control.BeginBucketDeletion(context.WithoutCancel(ctx), caller, bucket, step.DeletionAttempt); err == nil {
+			err = g.finishDeletion(g.tasks.Context(), caller, bucket)
 		}
 		switch {
 		case call != nil && errors.Is(err, control.ErrNoSuchBucket):
 			// Another attempt of the call may have deleted it.
 			return nil
-		case step.DeletionAttempt != 0 && errors.Is(err, object.ErrBucketNotEmpty):
+		case call != nil && step.DeletionAttempt != 0 && errors.Is(err, object.ErrBucketNotEmpty):
 			step.Error = object.ErrBucketNotEmpty
 		case !errors.Is(err, control.ErrDeletionAttemptEnded):
 			return convertControlError(err)
@@ -50,7 +51,9 @@ func (g *Gateway) DeleteBucket(ctx context.Context, call *object.Call, name stri
 
 // findDeletionTarget replaces step, the previous one or zero, with the record of call. It returns the bucket that call may
 // delete, or nil. Without an error, nil means that the bucket which the call first found is gone, even if a new one has its name.
-func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, name string, step *control.CallResult) (*cluster.Bucket, error) {
+func (g *Gateway) findDeletionTarget(
+	ctx context.Context, request *object.BucketRequest, call *object.Call, name string, step *control.CallResult,
+) (*cluster.Bucket, error) {
 	clusterMap, err := g.SyncMap(ctx)
 	if err != nil {
 		return nil, err
@@ -61,21 +64,20 @@ func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, nam
 	} else if bucket == nil {
 		return nil, g.finishBucketCall(ctx, call, object.ErrNoSuchBucket, isSuccess)
 	}
-	refusal := step.Error.AsError()
-	if step.Bucket == 0 {
+	// The offered attempt can begin only at this revision of the bucket, so these checks hold at its commit.
+	refusal := cmp.Or(step.Error.AsError(), request.Reauthorize(bucket))
+	if refusal == nil && step.Bucket == 0 {
 		// The seals decide. This check only keeps them from pausing the writes to a bucket that is in use.
 		page, err := g.listEntries(ctx, bucket, object.ListQuery{Kind: object.ListVersions})
 		if refusal = err; err == nil && page.IsTruncated {
 			refusal = object.ErrBucketNotEmpty
-		} else if err == nil && bucket.Replication != nil {
-			// Its last deletions may still be queued.
-			refusal = object.ErrBucketReplicated
 		}
 	}
-	offer := control.CallResult{Bucket: bucket.ID}
-	if call != nil {
-		offer.DeletionAttempt = control.SelectDeletionAttempt(bucket)
+	if refusal == nil && bucket.Replication != nil {
+		// Its last deletions may still be queued.
+		refusal = object.ErrBucketReplicated
 	}
+	offer := control.CallResult{Bucket: bucket.ID, DeletionAttempt: control.SelectDeletionAttempt(bucket)}
 	switch *step, err = g.recordBucketCall(ctx, call, offer, refusal, isSuccess); {
 	case err == nil && step.Bucket != bucket.ID && call.MayShareID():
 		// A new call would delete the bucket that now has the name.
@@ -91,8 +93,11 @@ func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, nam
 // isSuccess accepts the record of a deletion in progress or finished: all calls that share it have the same goal.
 func isSuccess(firstError *object.Error) bool { return firstError == nil }
 
-// deriveNextStep returns call with the key of the step after step. Only the first step can start a new call.
+// deriveNextStep returns call, which may be nil, with the key of the step after step. Only the first step can start a new call.
 func deriveNextStep(call *object.Call, step control.CallResult) *object.Call {
+	if call == nil {
+		return nil
+	}
 	next := *call
 	next.Version3Attempt = object.Version3Attempt{}
 	digest := chunk.ComputeHash(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(call.Key.ID[:], uint64(step.Bucket)), step.DeletionAttempt))

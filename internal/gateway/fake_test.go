@@ -383,21 +383,21 @@ func (f *fakeControl) RecordCall(context.Context, *object.Call, control.CallResu
 	return control.ErrUnsupported
 }
 
-func (f *fakeControl) CreateBucket(_ context.Context, _ *object.Call, template cluster.Bucket) (*cluster.Bucket, error) {
+func (f *fakeControl) CreateBucket(_ context.Context, _ *object.BucketRequest, template cluster.Bucket) (*cluster.Bucket, error) {
 	f.setBucket(template.Name, &template)
 	return &template, nil
 }
 
-func (f *fakeControl) UpdateBucket(_ context.Context, _ *object.Call, name string, modify func(*cluster.Bucket) error) (updated *cluster.Bucket, err error) {
+func (f *fakeControl) UpdateBucket(_ context.Context, _ *object.BucketRequest, name string, modify func(*cluster.Bucket) error) (updated *cluster.Bucket, err error) {
 	updated = f.changeBucket(name, func(b *cluster.Bucket) { err = modify(b) })
 	return updated, err
 }
 
-func (f *fakeControl) BeginBucketDeletion(_ context.Context, bucket *cluster.Bucket, _ uint64) (*cluster.Bucket, error) {
+func (f *fakeControl) BeginBucketDeletion(_ context.Context, _ object.Caller, bucket *cluster.Bucket, _ uint64) (*cluster.Bucket, error) {
 	return f.changeBucket(bucket.Name, func(b *cluster.Bucket) { b.DeletionAttempt = b.Revision }), nil
 }
 
-func (f *fakeControl) FinishBucketDeletion(_ context.Context, bucket *cluster.Bucket) error {
+func (f *fakeControl) FinishBucketDeletion(_ context.Context, _ object.Caller, bucket *cluster.Bucket) error {
 	f.setBucket(bucket.Name, nil)
 	return nil
 }

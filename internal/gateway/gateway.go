@@ -29,10 +29,10 @@ type Control interface {
 	cluster.MapSource
 	SyncMap(ctx context.Context) (*cluster.Map, error)
 	RecordCall(ctx context.Context, call *object.Call, result control.CallResult) error
-	CreateBucket(ctx context.Context, call *object.Call, template cluster.Bucket) (*cluster.Bucket, error)
-	UpdateBucket(ctx context.Context, call *object.Call, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error)
-	BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket, attempt uint64) (*cluster.Bucket, error)
-	FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error
+	CreateBucket(ctx context.Context, request *object.BucketRequest, template cluster.Bucket) (*cluster.Bucket, error)
+	UpdateBucket(ctx context.Context, request *object.BucketRequest, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error)
+	BeginBucketDeletion(ctx context.Context, caller object.Caller, bucket *cluster.Bucket, attempt uint64) (*cluster.Bucket, error)
+	FinishBucketDeletion(ctx context.Context, caller object.Caller, bucket *cluster.Bucket) error
 	CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error
 	FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) error
 	FinishBucketDelivery(ctx context.Context, bucket *cluster.Bucket) error

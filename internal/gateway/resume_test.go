@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 type fakeLeadership struct{ atomic.Bool }
@@ -16,7 +18,7 @@ func TestOnlyTheControlLeaderResumesAnAbandonedDeletion(t *testing.T) {
 	runCluster(t, 2, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		var leadership fakeLeadership
 		c.gateway.StartResumer(&leadership)
-		_, err := c.gateway.control.BeginBucketDeletion(t.Context(), c.bucket, 0)
+		_, err := c.gateway.control.BeginBucketDeletion(t.Context(), object.Caller{}, c.bucket, 0)
 		require.NoError(t, err)
 		time.Sleep(3*resumeAfter + resumeAfter/2)
 		leadership.Store(true)

@@ -65,12 +65,16 @@ func (t *transaction) executeCall() *object.Result {
 func (t *transaction) renewCall(key object.CallKey) (expiryGeneration uint64) {
 	prefix, recordCount := t.makeCallPrefix(t.state.Calls.Generation-1, key), 0
 	for rowKey := range t.scan(prefix, nil) {
+		if recordCount++; recordCount > maxRenewedRecordCount {
+			if t.state.Version >= cluster.Version5 {
+				// The next rotation drops this record, which may be that of the renewed call.
+				return t.state.Calls.Generation + 1
+			}
+			break
+		}
 		var row callRow
 		if key.Content = binary.BigEndian.Uint64(rowKey[len(prefix):]); t.getCall(key, &row) {
 			t.setCall(t.state.Calls.Generation, key, &row)
-		}
-		if recordCount++; recordCount == maxRenewedRecordCount {
-			break
 		}
 	}
 	return t.state.Calls.Generation + 2
@@ -106,10 +110,14 @@ func (t *transaction) setCall(generation uint64, key object.CallKey, row *callRo
 
 // rotateCalls runs at the start of each epoch.
 func (t *transaction) rotateCalls() {
-	if t.state.Version < cluster.Version2 || t.state.Epoch%callGenerationEpochs != 0 {
+	// The epochs that a write-off skips take no time.
+	epoch := t.state.Epoch
+	if t.state.Version >= cluster.Version5 {
+		epoch -= t.state.SkippedEpochs
+	}
+	if t.state.Version < cluster.Version2 || epoch%callGenerationEpochs != 0 {
 		return
 	}
-	// The epochs that a write-off skips take no time.
 	if t.state.Version >= cluster.Version3 && t.command.WriteOff != nil {
 		return
 	}

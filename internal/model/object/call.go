@@ -14,9 +14,13 @@ const (
 	maxRetryDelay = 10 * time.Minute
 	// minRecordAge is how long a result is kept for the other attempts of its call.
 	minRecordAge = maxCallAge + maxRetryDelay
-	// maxPostponedRotations bounds the records whatever the clocks show.
+	// maxPostponedRotations bounds the records whatever the clocks show. Calls of Rotate must be over minRecordAge apart.
 	maxPostponedRotations = 3
 )
+
+// GenerationRetention is how long the control group keeps a generation of records after its end. It exceeds minRecordAge
+// by more than a client's clock may be ahead, so the fence that replaces the generation refuses no timely attempt.
+const GenerationRetention = time.Hour
 
 // ErrCallExpired means that the record of an earlier attempt may have been dropped, so the request had no effect.
 var ErrCallExpired = newRefusal("CallExpired", "The request was signed too long ago to be told from a duplicate.")
@@ -204,6 +208,16 @@ func (w *CallWindow) Rotate(nowUnixMilli int64) (droppedGeneration uint64, isRot
 		w.PostponedCount++
 		return 0, false
 	}
-	w.Generation, w.PreviousUnixMilli, w.FenceUnixMilli, w.PostponedCount = w.Generation+1, w.LatestUnixMilli, fence, 0
-	return w.Generation - 2, true
+	return w.beginGeneration(fence), true
+}
+
+// DropOldGeneration is Rotate for a caller that knows the previous generation to have ended GenerationRetention before
+// reachedUnixMilli, which must not be ahead of the true time. Only a wrong clock can have signed an attempt later than that.
+func (w *CallWindow) DropOldGeneration(reachedUnixMilli int64) (droppedGeneration uint64) {
+	return w.beginGeneration(min(w.PreviousUnixMilli+maxRetryDelay.Milliseconds(), reachedUnixMilli-maxCallAge.Milliseconds()))
+}
+
+func (w *CallWindow) beginGeneration(fenceUnixMilli int64) (droppedGeneration uint64) {
+	w.Generation, w.PreviousUnixMilli, w.FenceUnixMilli, w.PostponedCount = w.Generation+1, w.LatestUnixMilli, fenceUnixMilli, 0
+	return w.Generation - 2
 }

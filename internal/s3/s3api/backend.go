@@ -22,15 +22,15 @@ type Backend interface {
 
 	// CreateBucket creates a bucket with the Name, PrefixDepth, Versioning, ObjectLock and the ACL of template,
 	// or returns object.ErrBucketAlreadyOwnedByYou. Like UpdateBucket and DeleteBucket, it returns once GetMap
-	// shows the change, and a duplicate of call, which may be nil, gets the outcome of the first attempt.
-	CreateBucket(ctx context.Context, call *object.Call, template *cluster.Bucket) error
+	// shows the change, and commits nothing once the caller of request has ended.
+	CreateBucket(ctx context.Context, request *object.BucketRequest, template *cluster.Bucket) error
 	// UpdateBucket calls update on a shallow copy of the bucket's newest record and commits the copy, starting over
 	// after a concurrent change. An error of update is returned as is. UpdateBucket returns once every
 	// shard has applied the new revision. Commands with an earlier record then run under the new one, and queries
 	// fail with object.ErrStaleBucket, after which GetMap has the new one.
-	UpdateBucket(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error
+	UpdateBucket(ctx context.Context, request *object.BucketRequest, name string, update func(*cluster.Bucket) error) error
 	// DeleteBucket deletes the bucket, or returns object.ErrBucketNotEmpty or object.ErrNoSuchBucket.
-	DeleteBucket(ctx context.Context, call *object.Call, name string) error
+	DeleteBucket(ctx context.Context, request *object.BucketRequest, name string) error
 
 	// Mutate commits a Delete, ReplaceMetadata, UpdateVersion, CreateUpload, CompleteUpload, AbortUpload, RenewCall or
 	// FailCall, and may modify command. The server sets the operation, Key and Call. The backend sets the rest.

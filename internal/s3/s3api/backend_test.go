@@ -68,14 +68,14 @@ func (b *fakeBackend) updateMap(update func(*cluster.Map) error) error {
 	return err
 }
 
-func (b *fakeBackend) CreateBucket(_ context.Context, _ *object.Call, template *cluster.Bucket) error {
+func (b *fakeBackend) CreateBucket(_ context.Context, _ *object.BucketRequest, template *cluster.Bucket) error {
 	return b.updateMap(func(m *cluster.Map) error {
 		template.ID, template.Revision, m.Buckets[template.Name] = cluster.BucketID(m.Version), m.Version, template
 		return nil
 	})
 }
 
-func (b *fakeBackend) UpdateBucket(_ context.Context, _ *object.Call, name string, update func(*cluster.Bucket) error) error {
+func (b *fakeBackend) UpdateBucket(_ context.Context, _ *object.BucketRequest, name string, update func(*cluster.Bucket) error) error {
 	return b.updateMap(func(m *cluster.Map) error {
 		bucket := *m.Buckets[name]
 		err := update(&bucket)
@@ -85,7 +85,7 @@ func (b *fakeBackend) UpdateBucket(_ context.Context, _ *object.Call, name strin
 	})
 }
 
-func (b *fakeBackend) DeleteBucket(_ context.Context, _ *object.Call, name string) error {
+func (b *fakeBackend) DeleteBucket(_ context.Context, _ *object.BucketRequest, name string) error {
 	return b.updateMap(func(m *cluster.Map) error { delete(m.Buckets, name); return nil })
 }
 

@@ -87,7 +87,9 @@ func createBucket(r *request) error {
 		return err
 	}
 	denial := r.authorizeCreation(template)
-	commitBucket := withChangeLog(func(r *request) error { return r.server.backend.CreateBucket(r.ctx, r.newCall(), template) })
+	commitBucket := withChangeLog(func(r *request) error {
+		return r.server.backend.CreateBucket(r.ctx, r.newBucketRequest(r.newCall()), template)
+	})
 	var conflict error = object.ErrBucketAlreadyOwnedByYou
 	existing, err := r.findFreshBucket(r.bucketName)
 	if errors.Is(err, object.ErrNoSuchBucket) {
@@ -180,7 +182,7 @@ func deleteBucket(r *request) error {
 	if r.authorizeAction(clusterMap.Buckets[r.bucketName]) == policy.Denied {
 		return r.newDenial(policy.DeleteBucket)
 	}
-	if err := r.server.backend.DeleteBucket(r.ctx, r.newCall(), r.bucketName); err != nil {
+	if err := r.server.backend.DeleteBucket(r.ctx, r.newBucketRequest(r.newCall()), r.bucketName); err != nil {
 		return err
 	}
 	return r.writeStatus(http.StatusNoContent)

@@ -66,7 +66,7 @@ func (b *degradedBackend) Query(ctx context.Context, bucket *cluster.Bucket, que
 	return b.Backend.Query(ctx, bucket, query)
 }
 
-func (b *degradedBackend) CreateBucket(context.Context, *object.Call, *cluster.Bucket) error {
+func (b *degradedBackend) CreateBucket(context.Context, *object.BucketRequest, *cluster.Bucket) error {
 	b.creationCount.Add(1)
 	return object.ErrServiceUnavailable
 }

@@ -55,7 +55,7 @@ func (b *interruptingBackend) Upload(ctx context.Context, bucket *cluster.Bucket
 	return b.Backend.Upload(ctx, bucket, command, body)
 }
 
-func (b *interruptingBackend) CreateBucket(context.Context, *object.Call, *cluster.Bucket) error {
+func (b *interruptingBackend) CreateBucket(context.Context, *object.BucketRequest, *cluster.Bucket) error {
 	b.interrupt()
 	return object.ErrBucketAlreadyOwnedByYou
 }

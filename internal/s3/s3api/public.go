@@ -66,7 +66,7 @@ func (r *request) preparePublicRead() error {
 	if err := r.confirmAccessKey(); err != nil {
 		return err
 	}
-	err := r.server.backend.UpdateBucket(r.ctx, nil, r.bucketName, func(bucket *cluster.Bucket) error {
+	err := r.server.backend.UpdateBucket(r.ctx, r.newBucketRequest(nil), r.bucketName, func(bucket *cluster.Bucket) error {
 		if bucket.HasPublicObjects {
 			return errBucketUnchanged
 		}

@@ -133,7 +133,7 @@ func (r *request) adoptSettings(source *cluster.Bucket) error {
 	if err := r.confirmAccessKey(); err != nil {
 		return err
 	}
-	return r.server.backend.UpdateBucket(r.ctx, nil, r.bucketName, func(bucket *cluster.Bucket) error {
+	return r.server.backend.UpdateBucket(r.ctx, r.newBucketRequest(nil), r.bucketName, func(bucket *cluster.Bucket) error {
 		if err := r.Reauthorize(bucket); err != nil {
 			return err
 		}
@@ -143,7 +143,7 @@ func (r *request) adoptSettings(source *cluster.Bucket) error {
 
 // recordComparison lets the tombstones of the versions that the source has not sent expire.
 func (r *request) recordComparison() error {
-	return r.server.backend.UpdateBucket(r.ctx, nil, r.bucketName, func(bucket *cluster.Bucket) error {
+	return r.server.backend.UpdateBucket(r.ctx, r.newBucketRequest(nil), r.bucketName, func(bucket *cluster.Bucket) error {
 		if err := r.Reauthorize(bucket); err != nil {
 			return err
 		}
@@ -164,7 +164,7 @@ func (r *request) prepareReplica(source string, record *cluster.Bucket) (err err
 		if err := siteapi.Approve(template, source, record.Term); err != nil {
 			return err
 		}
-		return backend.CreateBucket(r.ctx, nil, template)
+		return backend.CreateBucket(r.ctx, r.newBucketRequest(nil), template)
 	} else if err != nil {
 		return err
 	}
@@ -173,7 +173,7 @@ func (r *request) prepareReplica(source string, record *cluster.Bucket) (err err
 		return err
 	}
 	ownID := r.bucket.GetGlobalID(backend.GetMap().ClusterID)
-	return backend.UpdateBucket(r.ctx, nil, r.bucketName, func(bucket *cluster.Bucket) error {
+	return backend.UpdateBucket(r.ctx, r.newBucketRequest(nil), r.bucketName, func(bucket *cluster.Bucket) error {
 		if bucket.ID != r.bucket.ID {
 			return object.ErrNoSuchBucket
 		}

@@ -100,6 +100,10 @@ func putBucketReplication(r *request) error {
 		if current.ID != bucket.ID {
 			return object.ErrNoSuchBucket
 		}
+		if bucket.Replication != nil && current.Replication == nil {
+			// The caller may be allowed only to keep a replication.
+			return object.ErrServiceUnavailable.WithMessage("The bucket's replication was removed during the request.")
+		}
 		return object.SetReplication(current, replication)
 	})
 }

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -38,6 +39,22 @@ func TestReplicationOfLessThanTheWholeBucketIsRefused(t *testing.T) {
 		_, err := parseReplication(strings.Replace(replicationDocument, change[0], change[1], 1))
 		require.ErrorContains(t, err, change[2], change[1])
 	}
+}
+
+func TestReplicationThatIsRemovedDuringARequestIsNotRestored(t *testing.T) {
+	var f *fixture
+	f = newFixture(t, func(config *Config) {
+		config.PrepareReplication = func(ctx context.Context, bucket *cluster.Bucket, template cluster.Replication, _ bool) (*cluster.Replication, error) {
+			return &template, f.backend.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
+				current.Replication = nil
+				return nil
+			})
+		}
+	})
+	f.requireSuccess("PUT", "/photos?versioning", enabledVersioning)
+	f.requireSuccess("PUT", "/photos?replication", replicationDocument)
+	f.requireCode("ServiceUnavailable", "PUT", "/photos?replication", replicationDocument)
+	require.Nil(t, f.backend.GetMap().Buckets[bucketName].Replication)
 }
 
 func FuzzAcceptedReplicationNamesItsBucket(f *testing.F) {

@@ -129,12 +129,17 @@ func (r *request) findSettledBucket(name string) (*cluster.Bucket, error) {
 	}
 }
 
+// newBucketRequest returns what the control group needs to commit a change of a bucket for r. call may be nil.
+func (r *request) newBucketRequest(call *object.Call) *object.BucketRequest {
+	return &object.BucketRequest{Call: call, Caller: r.caller, Authorizer: r}
+}
+
 // updateBucket commits a change of the request's bucket and responds with status.
 func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) error {
 	if err := r.confirmAccessKey(); err != nil {
 		return err
 	}
-	err := r.server.backend.UpdateBucket(r.ctx, r.newCall(), r.bucketName, func(bucket *cluster.Bucket) error {
+	err := r.server.backend.UpdateBucket(r.ctx, r.newBucketRequest(r.newCall()), r.bucketName, func(bucket *cluster.Bucket) error {
 		if err := r.Reauthorize(bucket); err != nil {
 			r.isDenied = true
 			return err
