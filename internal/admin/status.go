@@ -58,7 +58,7 @@ func markDrainedNodes(status *adminapi.Status, o *health.Observation) {
 func (s *Server) buildStatus(ctx context.Context, requests observer.ReportRequests) (*adminapi.Status, *health.Observation) {
 	o, err := s.observer.ObserveWithRequests(ctx, observer.ReportTimeout, requests)
 	if err != nil {
-		return health.BuildUninitializedStatus(s.config.Name), nil
+		return health.BuildUninitializedStatus(s.config.Name, s.config.Control.ListQuarantinedDirectories()), nil
 	}
 	status := o.BuildStatus(s.config.Name)
 	o.AddSplits(status)

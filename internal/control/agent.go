@@ -40,6 +40,10 @@ type Services struct {
 	HasUsableDisk func() bool
 	// FindUsedDirectory returns a body directory of an existing cluster while the node has no map, or "". It may be nil.
 	FindUsedDirectory func() string
+	// ListQuarantinedDirectories returns the paths of quarantined metadata, and ReadFormerMap the newest map in it, or
+	// a zero Branch. Both may be nil.
+	ListQuarantinedDirectories func() []string
+	ReadFormerMap              func(context.Context) (Branch, error)
 	// HasSpace reports whether the metadata may grow. Nil means yes.
 	HasSpace func() bool
 	// GetUsage describes the body disks and, with includesReplicas, the replicas. It is nil on a gateway-only node.

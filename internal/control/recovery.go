@@ -243,8 +243,13 @@ func (s *recoveryMachine) computeFirstMap(m *cluster.Map) (*cluster.Map, error) 
 	changes = append(changes,
 		command{ResetPlacement: &placementReset{Group: cluster.ControlGroup, Voters: []cluster.NodeID{recovery.Voter.Node()}}},
 		command{RecordRecovery: &recoveryRecord{ID: recovery.ID, Survivor: recovery.Voter.Node(), LostNodes: recovery.LostNodes, ReplacedMaps: recovery.ReplacedMaps}})
+	return applyCommands(m, changes, s.unixMilli)
+}
+
+// applyCommands returns the result of changes outside the log, without its hash.
+func applyCommands(m *cluster.Map, changes []command, unixMilli int64) (*cluster.Map, error) {
 	for _, change := range changes {
-		change.UnixMilli = s.unixMilli
+		change.UnixMilli = unixMilli
 		result, refused := change.computeDelta(m)
 		if refused != nil {
 			return nil, refused

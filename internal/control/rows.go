@@ -153,6 +153,11 @@ func ReadLocalMap(store *metastore.Store) (*cluster.Map, error) {
 	return readMap(store, makeLocalMapPrefix())
 }
 
+// ReadLocalBranch is ReadLocalMap with the map's ancestors.
+func ReadLocalBranch(store *metastore.Store) (Branch, error) {
+	return readBranch(store, makeLocalMapPrefix())
+}
+
 // RestoreLocalMap replaces the node's copy of the map with that of its control replica, if it has one.
 // It is for a salvage that has lost the copy, because no seed may be able to supply another.
 func RestoreLocalMap(store *metastore.Store) error {

@@ -75,9 +75,11 @@ type Node struct {
 	serveErrors chan error
 	// closers run in reverse order.
 	closers []func() error
-	// formerSaves counts the calls of saveAllFormerReplicas in the background, which formerSaveLock serializes.
+	// formerSaves counts the reads of quarantined metadata in the background, which formerSaveLock serializes.
 	formerSaves    sync.WaitGroup
 	formerSaveLock chan struct{}
+	// formerMap is set once, under formerSaveLock.
+	formerMap *control.Branch
 
 	// latestReceiveRate is the repair rate of the latest usage report that had one, in bytes per second.
 	latestReceiveRate atomic.Int64
@@ -306,7 +308,10 @@ func (n *Node) startServices() error {
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)
-	services := control.Services{Endpoint: n.Endpoint, Host: n.Host, WaitForTime: n.clock.WaitForGroupTime}
+	services := control.Services{
+		Endpoint: n.Endpoint, Host: n.Host, WaitForTime: n.clock.WaitForGroupTime,
+		ListQuarantinedDirectories: n.listQuarantinedPaths, ReadFormerMap: n.waitForFormerMap,
+	}
 	if n.Bodies != nil {
 		services.HasUsableDisk = func() bool { return n.Bodies.IsUsable() && !n.Host.IsDiskHung() }
 		services.HasSpace, services.GetUsage = n.Space.HasSpace, n.getUsage

@@ -16,7 +16,9 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -88,11 +90,15 @@ func (r *run) executeRecoveries() {
 		r.addHost(machine)
 	}
 	for range recoveryRoundCount {
-		s.runRound()
+		s.runRound(s.loseMajority, s.loseMajority, s.loseMajority, s.recoverIsolatedNode, s.restoreMajority, s.forkHistory)
+	}
+	if s.random.IntN(3) == 0 {
+		s.runRound(s.quarantineAllMetadata)
 	}
 }
 
-func (s *recoveryRun) runRound() {
+// runRound draws one of losses.
+func (s *recoveryRun) runRound(losses ...func()) {
 	s.waitUntilSettled()
 	s.setServingHosts(s.listHosts())
 	ctx, cancel := context.WithCancel(s.ctx)
@@ -108,7 +114,7 @@ func (s *recoveryRun) runRound() {
 	}
 	restored := choose(s.random, s.listHosts()...)
 	image := restored.CaptureImage()
-	choose(s.random, s.loseMajority, s.loseMajority, s.loseMajority, s.recoverIsolatedNode, s.restoreMajority, s.forkHistory)()
+	choose(s.random, losses...)()
 	s.waitUntilSettled()
 	if s.random.IntN(2) == 0 {
 		s.restoreHost(restored, image)
@@ -276,6 +282,25 @@ func (s *recoveryRun) restoreMajority() {
 		h.RestoreImage(images[index])
 	}
 	s.dropExpectations(func(e *expectation) bool { return e.time.After(checkpointTime) && slices.Contains(restored, e.host) })
+	powerOn()
+	resume()
+	async.Sleep(s.ctx, detectionDelay)
+	s.recoveryID = s.recoverCluster(s.listHosts(), nil, s.random.IntN(2) == 0, func() {})
+}
+
+// quarantineAllMetadata has the effect of a check that fails on every storage node for one cause. A gateway may pass it.
+func (s *recoveryRun) quarantineAllMetadata() {
+	_, resume := s.suspendObjectWrites()
+	s.cluster.Logf("round: all metadata is quarantined")
+	powerOn := s.powerOff(s.listHosts()...)
+	for _, h := range s.listHosts() {
+		if h.Index != s.schedule.cluster.NodeCount || s.random.IntN(2) == 0 {
+			disk := h.GetDisks().Metadata
+			directory := disk.PathJoin(simcluster.DataDirectory, "metadata")
+			s.requireSuccess("quarantine", disk.Rename(directory, directory+".suspect-"+multiraft.GenerateQuarantineLabel()))
+			s.requireSuccess("sync", metastore.SyncDirectory(disk, simcluster.DataDirectory))
+		}
+	}
 	powerOn()
 	resume()
 	async.Sleep(s.ctx, detectionDelay)

@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -10,15 +11,23 @@ import (
 
 const goneNodeError = "wiped or removed"
 
-// BuildUninitializedStatus returns the status of a node that has no map.
-func BuildUninitializedStatus(askedNode string) *adminapi.Status {
+// BuildUninitializedStatus returns the status of a node that has no map, and has quarantined its metadata in quarantinedPaths, if any.
+func BuildUninitializedStatus(askedNode string, quarantinedPaths []string) *adminapi.Status {
+	problem := adminapi.Problem{
+		Severity: adminapi.SeverityWarning, Code: "uninitialized", Message: askedNode + " has not joined a cluster.",
+		Action: "For a new cluster, run `kavrel cluster init`. Otherwise check this node's --join, cluster secret and log, or ask another node.",
+	}
+	if len(quarantinedPaths) > 0 {
+		problem = adminapi.Problem{
+			Severity: adminapi.SeverityCritical, Code: "not_rejoined",
+			Message: askedNode + " has quarantined its metadata in " + strings.Join(quarantinedPaths, ", ") + ", and has not joined its cluster again.",
+			Action:  "Keep that data, and ask another node. If all say this, start every node and run `kavrel cluster recover --dry-run`.",
+		}
+	}
 	return &adminapi.Status{
 		Summary: adminapi.Summary{
 			Health: adminapi.HealthUninitialized, AskedNode: askedNode, ShardCounts: map[adminapi.Health]int{},
-			Problems: []adminapi.Problem{{
-				Severity: adminapi.SeverityWarning, Code: "uninitialized", Message: askedNode + " has not joined a cluster.",
-				Action: "For a new cluster, run `kavrel cluster init`. Otherwise check this node's --join, cluster secret and log, or ask another node.",
-			}},
+			Problems: []adminapi.Problem{problem},
 		},
 		Nodes: []adminapi.NodeStatus{}, Shards: []adminapi.GroupStatus{},
 	}

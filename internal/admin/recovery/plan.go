@@ -30,9 +30,6 @@ func (p *proposal) recoversControl() bool {
 
 // proposeRecovery plans from the newest map of the history that continues.
 func (s *Service) proposeRecovery(ctx context.Context, request *adminapi.RecoverRequest) (*proposal, error) {
-	if s.config.Control.GetMap() == nil {
-		return nil, control.ErrNotInitialized
-	}
 	m, isCurrent, err := s.observer.GetNewestMap(ctx)
 	if err != nil {
 		return nil, err
