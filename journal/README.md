@@ -162,6 +162,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A gateway kept relaying through a follower that could not reach the leader](bug-relay-never-changes.md)
 - [The control leader took a relay for the caller](bug-relay-is-taken-for-the-caller.md)
 - [A slow leader stayed if only one follower had compared it](bug-one-follower-compares-a-slow-leader.md)
+- [No command recovered a cluster whose nodes had all quarantined their metadata](bug-no-recovery-after-all-nodes-quarantine.md)
+- [Two concurrent recoveries recreated one shard twice](bug-concurrent-recoveries-recreate-a-shard-twice.md)
+- [A restored majority assigned a child's ID again](bug-restored-majority-assigns-a-child-id-again.md)
 - [A schedule stalled while a metadata read was repeated](bug-simulation-stalls-in-a-media-retry.md)
 
 ### Commits and retries

@@ -65,3 +65,4 @@ The test is `TestScanProposesNothingWhileItsShardIsCut`.
 After a majority has returned to memory images, both histories can create the same child. With the same parent, no key was lost in 16 runs. With different parents, one run of eight lost keys:
 the restored voters had added nothing to the first parent's log, so it continued the discarded history and had purged its child's rows, while the kept map gave that child's ID to the second parent.
 A fix needs IDs that differ between histories, but an ID is an index into the map. Memory images are outside the fault model, so the manual states the limit.
+A [later fix](bug-restored-majority-assigns-a-child-id-again.md) keeps the second history from splitting.

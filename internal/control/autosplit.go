@@ -84,6 +84,11 @@ func (r *reconciler) splitShards(ctx context.Context, m *cluster.Map) (*cluster.
 	if len(shards) == 0 {
 		return m, nil
 	}
+	if err := r.confirmSplitNodes(ctx, m, shards...); err != nil {
+		r.config.Logger.Info("postponing splits", "cause", err)
+		r.splits.retryTime = time.Now().Add(minSplitBackoff)
+		return m, nil
+	}
 	r.config.Logger.Info("splitting shards", "count", len(shards), "shard_count", m.CountShards())
 	r.splits.requestTime = time.Now()
 	err := propose(ctx, r.group, *newSplitCommand(shards...))

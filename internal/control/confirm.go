@@ -28,34 +28,34 @@ func (c *Client) confirmOnLiveNodes(ctx context.Context) {
 
 // confirmMap has nodes persist m or a newer map, and returns those that did not confirm it in time.
 // It delegates to at most treeFanOut subtrees, so no node sends messages in proportion to the cluster.
-func (c *Client) confirmMap(ctx context.Context, m *cluster.Map, nodes []cluster.NodeID) []cluster.NodeID {
+func (n *localNode) confirmMap(ctx context.Context, m *cluster.Map, nodes []cluster.NodeID) []cluster.NodeID {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	subtrees := slices.Collect(slices.Chunk(nodes, max(1, (len(nodes)+treeFanOut-1)/treeFanOut)))
-	unconfirmed := async.Map(subtrees, func(subtree []cluster.NodeID) []cluster.NodeID { return c.confirmSubtree(ctx, m, subtree) })
+	unconfirmed := async.Map(subtrees, func(subtree []cluster.NodeID) []cluster.NodeID { return n.confirmSubtree(ctx, m, subtree) })
 	return slices.Concat(unconfirmed...)
 }
 
 // confirmSubtree makes the first node of subtree responsible for the others, once it has confirmed itself.
 // If it fails, this node confirms the others itself.
-func (c *Client) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []cluster.NodeID) []cluster.NodeID {
+func (n *localNode) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []cluster.NodeID) []cluster.NodeID {
 	delegate, others := subtree[0], subtree[1:]
 	timeout := nodeConfirmTimeout
-	if c.services.Endpoint.IsSuspected(delegate) {
+	if n.services.Endpoint.IsSuspected(delegate) {
 		timeout = suspectConfirmTimeout
 	}
 	request := confirmRequest{MapVersion: m.Version, MapEpoch: m.Epoch, MapHash: m.Hash, RecoveryID: m.RecoveryID}
-	if _, err := callNode(ctx, c.localNode, confirmMethod, delegate, timeout, new(request)); err != nil {
-		return append(c.confirmMap(ctx, m, others), delegate)
+	if _, err := callNode(ctx, n, confirmMethod, delegate, timeout, new(request)); err != nil {
+		return append(n.confirmMap(ctx, m, others), delegate)
 	}
 	if len(others) == 0 {
 		return nil
 	}
 	deadline, _ := ctx.Deadline()
 	request.Subtree, request.Timeout = others, time.Until(deadline)-replyAllowance
-	response, err := callNode(ctx, c.localNode, confirmMethod, delegate, confirmTimeout, &request)
+	response, err := callNode(ctx, n, confirmMethod, delegate, confirmTimeout, &request)
 	if err != nil {
-		return c.confirmMap(ctx, m, others)
+		return n.confirmMap(ctx, m, others)
 	}
 	return response.Unconfirmed
 }

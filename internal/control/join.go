@@ -241,12 +241,7 @@ func (b *Bootstrap) bootstrapGroup(group cluster.GroupID, placement *cluster.Pla
 	if placement.Version != 0 || !slices.Contains(placement.Nodes, b.self.ID) || b.ctx.Err() != nil {
 		return
 	}
-	nodes := placement.Nodes
-	if placement.Split != nil {
-		// Each history of a fork may create a child with this ID on these nodes, whose replicas must then agree on the voters.
-		nodes = slices.Sorted(slices.Values(nodes))
-	}
-	if err := b.services.Host.Bootstrap(group, cluster.NewMembership(nodes), nil); err != nil && !errors.Is(err, multiraft.ErrStopped) {
+	if err := b.services.Host.Bootstrap(group, cluster.NewMembership(placement.Nodes), nil); err != nil && !errors.Is(err, multiraft.ErrStopped) {
 		b.fail(fmt.Errorf("bootstrap group %s: %w", group, err))
 	}
 }

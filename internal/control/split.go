@@ -21,9 +21,18 @@ type SplitStep struct {
 }
 
 // RequestSplit adds a pending child for the upper half of shard on the same nodes, and returns its ID. The shard's leader
-// then finishes or abandons the split. The error is that of CheckSplit.
+// then finishes or abandons the split. The error is that of CheckSplit, or names a node that does not answer.
 func (c *Client) RequestSplit(ctx context.Context, shard cluster.GroupID) (cluster.GroupID, error) {
-	if err := c.execute(ctx, newSplitCommand(shard)); err != nil {
+	m, err := c.SyncMap(ctx)
+	if err == nil && m.ClusterVersion >= cluster.Version5 {
+		if err = CheckSplit(m, shard); err == nil {
+			err = c.confirmSplitNodes(ctx, m, shard)
+		}
+	}
+	if err == nil {
+		err = c.execute(ctx, newSplitCommand(shard))
+	}
+	if err != nil {
 		return 0, err
 	}
 	// An abandoned child has left Placement.Children.
@@ -33,6 +42,20 @@ func (c *Client) RequestSplit(ctx context.Context, shard cluster.GroupID) (clust
 		}
 	}
 	return 0, ErrUnavailable
+}
+
+// confirmSplitNodes returns nil once the control nodes and the nodes of shards have m. A control majority that has returned
+// to an earlier state would otherwise assign a child's ID again, and a recovery could keep only one of the two children.
+func (n *localNode) confirmSplitNodes(ctx context.Context, m *cluster.Map, shards ...cluster.GroupID) error {
+	nodes := slices.Clone(m.Control.Nodes)
+	for _, shard := range shards {
+		nodes = append(nodes, m.Shards[shard].Nodes...)
+	}
+	nodes = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(nodes))), func(node cluster.NodeID) bool { return m.Nodes[node] == nil || m.IsGone(node) })
+	if unconfirmed := n.confirmMap(ctx, m, nodes); len(unconfirmed) > 0 {
+		return newRefusal(ErrConflict, "a split needs every node of its shard and of the control group, and %s has not confirmed the map", m.Nodes[unconfirmed[0]].Name)
+	}
+	return nil
 }
 
 // newSplitCommand returns the command that requests a split of each of shards. If one cannot be split, none is.

@@ -28,6 +28,8 @@ const (
 	recoveryRoundCount    = 2
 	// replicationDelay is the time in which a write reaches every replica of a cluster without faults.
 	replicationDelay = 3 * time.Second
+	// responseDelay is the time in which a response that a node sent before its end reaches the client.
+	responseDelay = 100 * time.Millisecond
 	// detectionDelay is the time in which a node notices that a group has lost its majority.
 	detectionDelay = 15 * time.Second
 	// exclusionTimeout bounds the time until a running node has met the recovered cluster.
@@ -278,6 +280,7 @@ func (s *recoveryRun) restoreMajority() {
 	images := []simcluster.Disks{restored[0].CaptureImage().CopyFiles(), restored[1].CaptureImage().CopyFiles()}
 	checkpointTime, resume := s.suspendObjectWrites()
 	powerOn := s.powerOff(restored...)
+	async.Sleep(s.ctx, responseDelay)
 	for index, h := range restored {
 		h.RestoreImage(images[index])
 	}
@@ -317,6 +320,7 @@ func (s *recoveryRun) forkHistory() {
 	resume()
 	checkpointTime, resume := s.suspendObjectWrites()
 	powerOnOthers, powerOnRestored := s.powerOff(others...), s.powerOff(restored...)
+	async.Sleep(s.ctx, responseDelay)
 	s.dropExpectations(func(e *expectation) bool { return e.time.After(checkpointTime) })
 	for _, restoreImage := range restoreImages {
 		restoreImage()

@@ -256,6 +256,11 @@ func (s *Service) handleRecreate(ctx context.Context, _ cluster.NodeID, request 
 	if err := s.checkShardRecovery(request); err != nil {
 		return nil, err
 	}
+	// A second recovery would pass the next check before the replica exists, and then replace it after it has served.
+	if _, isRunning := s.recreatedGroups.LoadOrStore(request.Group, nil); isRunning {
+		return nil, fmt.Errorf("another recovery is recreating the group on %s; repeat the command with --dry-run", s.config.Name)
+	}
+	defer s.recreatedGroups.Delete(request.Group)
 	if existing := s.config.Host.GetGroup(request.Group); existing != nil && existing.GetStatus().Membership.Generation > 0 &&
 		!slices.Contains(request.Survivors, existing.GetStatus().ID) {
 		return nil, fmt.Errorf("%s has a replica with data; repeat the command with --dry-run", s.config.Name)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -47,6 +48,8 @@ type Config struct {
 type Service struct {
 	config   Config
 	observer *observer.Observer
+	// recreatedGroups has the ID of each group for which handleRecreate is running.
+	recreatedGroups sync.Map
 }
 
 // New registers the peer methods. Call it before the endpoint starts.
