@@ -169,6 +169,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Commits and retries
 
+- [A burst of bucket calls disabled the retry fence](bug-burst-of-calls-disables-the-fence.md)
+- [One wrong clock dated a bucket](bug-wrong-clock-dates-a-bucket.md)
 - [A write whose client had left long ago undid newer ones](bug-abandoned-write-undoes-newer-ones.md)
 - [A retry of the SDK for PHP was a new call](bug-php-retry-is-a-new-call.md)
 - [The retry of a successful CreateBucket got 409](bug-retried-bucket-creation-gets-409.md)
@@ -307,6 +309,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A copy or metadata update published a private object](bug-copy-publishes-private-object.md)
 - [Copying a public object revealed its tags](bug-copy-reveals-tags.md)
 - [A revoked or expired key still wrote and deleted](bug-ended-key-still-writes.md)
+- [A revoked key still changed a bucket](bug-revoked-key-changes-a-bucket.md)
+- [A leader that had missed a revocation accepted the key](bug-stale-leader-accepts-a-revoked-key.md)
+- [A bucket's first public upload needs the control group](bug-first-public-upload-needs-the-control-group.md)
 - [A gateway without a map trusted its own clock](bug-gateway-without-a-map-trusts-its-clock.md)
 - [The metadata holds keys in plain text](bug-metadata-holds-plain-keys.md)
 - [A key that cannot delete could destroy data](bug-no-delete-key-destroys-data.md)
@@ -447,6 +452,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Resources and proxies
 
+- [A control replica kept a hash for every version of the map](bug-control-chain-has-no-bound.md)
 - [A hung receiver delayed the snapshots to other nodes](bug-hung-receiver-delays-snapshots.md)
 - [A queued snapshot retained the log without a bound](bug-queued-snapshot-retains-the-log.md)
 - [Unauthenticated peer connections took the last descriptor](bug-peer-handshakes-use-up-descriptors.md)

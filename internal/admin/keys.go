@@ -5,13 +5,20 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/policy"
 	"github.com/kavrel/kavrel/internal/s3/webidentity"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
+
+// keyFenceTimeout bounds the wait of a revocation for unavailable shards.
+const keyFenceTimeout = 5 * time.Second
 
 // CreateKey creates an access key with the request's name, scope, rights and expiry, and returns it with its secret.
 func (s *Server) CreateKey(ctx context.Context, request *adminapi.Key) (*adminapi.Key, error) {
@@ -95,7 +102,33 @@ func (s *Server) ListKeys(ctx context.Context, _ *adminapi.Empty) (*[]adminapi.K
 // RevokeKey deletes an access key and names the nodes that did not confirm it.
 func (s *Server) RevokeKey(ctx context.Context, request *adminapi.RevokeRequest) (*adminapi.RevokeResult, error) {
 	names, err := s.config.Control.RevokeAccessKey(ctx, request.AccessKey)
+	if m := s.config.Control.GetMap(); err == nil && m.ClusterVersion >= cluster.Version5 {
+		s.fenceKeys(ctx, m.Version)
+	}
 	return &adminapi.RevokeResult{UnconfirmedNodes: append([]string{}, names...)}, err
+}
+
+// fenceKeys commits object.Command.FenceKeys in each shard that answers within keyFenceTimeout. The leader of any other
+// refuses the revoked key too, unless the result of RevokeKey names it.
+func (s *Server) fenceKeys(ctx context.Context, mapVersion uint64) {
+	ctx, cancel := context.WithTimeout(ctx, keyFenceTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(shardclient.MaxParallelShardCount)
+	for _, target := range s.config.Shards.BroadcastCommand(ctx, object.Command{FenceKeys: &mapVersion}) {
+		group.Go(func() error {
+			return s.config.Shards.RunOnParts(target, func(part shardclient.Target) error {
+				result, err := s.config.Shards.ProposeCommand(ctx, part, &object.Command{FenceKeys: &mapVersion})
+				if err != nil {
+					return err
+				}
+				return result.Error.AsError()
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		s.config.Logger.Warn("a shard has not committed the revocation of an access key", "error", err)
+	}
 }
 
 func describeKey(key *cluster.AccessKey) adminapi.Key {

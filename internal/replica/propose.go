@@ -52,6 +52,9 @@ func (s *Service) runQuery(group *multiraft.Group, query *object.Query) (*object
 	if query.Caller.IsRevoked(clusterMap) {
 		return &object.QueryResult{Error: object.ErrInvalidAccessKeyID}, nil
 	}
+	if getShardState(group).IsKeyStale(query.Caller.GetKeyMapVersion(clusterMap)) {
+		return &object.QueryResult{Error: object.ErrStaleAccessKey}, nil
+	}
 	result, err := shard.Query(s.newQueryReader(group), group.ID(), query)
 	// The state is published before the batch of a cut, so this covers the rows that the query has read (I12).
 	if !getShardState(group).Split.Admits(query.Position) || s.lacksRange(group) {

@@ -70,11 +70,15 @@ func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group
 	if !request.IsTimely(now.Latest.UnixMilli()) {
 		return nil, untimelyError(now.Latest.UnixMilli())
 	}
-	if command.Caller.HasEnded(s.config.Control.GetMap(), now.Latest.UnixMilli()) {
-		return &object.Result{Error: object.ErrInvalidAccessKeyID}, nil
+	clusterMap := s.config.Control.GetMap()
+	if refusal := command.Caller.Check(clusterMap, now); refusal != nil {
+		return &object.Result{Error: refusal}, nil
 	}
 	if s.lacksRange(group) {
 		return &object.Result{Error: object.ErrWrongShard}, nil
+	}
+	if s.getActiveVersion(group) >= cluster.Version5 {
+		command.KeyMapVersion = command.Caller.GetKeyMapVersion(clusterMap)
 	}
 	command.Caller = object.Caller{}
 	stampCommand(&command, now)

@@ -47,6 +47,9 @@ var operationDescriptors = []operationDescriptor{
 		isSet: func(c *object.Command) bool { return c.CountPrefixes != nil }, scope: scopeShard, getSpaceUse: useBoundedSpace,
 		execute: withEmptyResult((*transaction).countPrefixes), minVersion: cluster.Version5,
 	}, {
+		isSet: func(c *object.Command) bool { return c.FenceKeys != nil }, scope: scopeShard, getSpaceUse: useBoundedSpace,
+		execute: withEmptyResult((*transaction).fenceKeys), minVersion: cluster.Version5,
+	}, {
 		isSet: func(c *object.Command) bool { return c.ExpireAttempts != nil }, scope: scopeShard, getSpaceUse: useBoundedSpace,
 		execute: func(t *transaction) *object.Result { return t.expireAttempts(t.command.ExpireAttempts) },
 	}, {
@@ -168,6 +171,8 @@ func (t *transaction) execute() *object.Result {
 		t.loadBucket()
 	}
 	switch command := t.command; {
+	case t.state.IsKeyStale(command.KeyMapVersion):
+		return newFailure(object.ErrStaleAccessKey)
 	case operation.scope < scopeWrite:
 	case t.bucket.isSealed():
 		return newFailure(object.ErrBucketSealed)

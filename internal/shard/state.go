@@ -37,6 +37,8 @@ type State struct {
 	Version uint32 `cbor:"11,keyasint,omitempty"`
 	// CountedObjectCount is the part of ObjectCount that the usage rows include.
 	CountedObjectCount int64 `cbor:"22,keyasint,omitempty"`
+	// MinKeyMapVersion is the highest object.Command.FenceKeys.
+	MinKeyMapVersion uint64 `cbor:"120,keyasint,omitempty"`
 	// FeedQueueCount is the number of event queues. FeedBytes is the size of their events, and MaxFeedBytes its limit, or zero.
 	FeedQueueCount int   `cbor:"215,keyasint,omitempty"`
 	FeedBytes      int64 `cbor:"216,keyasint,omitempty"`
@@ -50,6 +52,15 @@ type State struct {
 // IsEpochOpen reports whether the shard accepts chunks and requests of epoch.
 func (s State) IsEpochOpen(epoch chunk.Epoch) bool {
 	return s.OldestOpenEpoch <= epoch && epoch <= s.Epoch
+}
+
+// IsKeyStale reports whether a revocation may have followed keyMapVersion, an object.Command.KeyMapVersion.
+func (s State) IsKeyStale(keyMapVersion uint64) bool {
+	return keyMapVersion != 0 && keyMapVersion < s.MinKeyMapVersion
+}
+
+func (t *transaction) fenceKeys() {
+	t.state.MinKeyMapVersion = max(t.state.MinKeyMapVersion, *t.command.FenceKeys)
 }
 
 type stateRow struct {

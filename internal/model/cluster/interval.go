@@ -9,7 +9,7 @@ const MaxClockDisagreement = time.Minute
 type TimeInterval struct {
 	// Earliest is the last time that a majority has reached. It decides whether stored data may be deleted.
 	Earliest time.Time
-	// Latest is the first time that a majority has not passed. It starts new periods, and ends signatures and keys.
+	// Latest is the first time that a majority has not passed. It starts new periods. A signature or key that has expired only by it gets 503.
 	Latest time.Time
 }
 

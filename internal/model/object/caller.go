@@ -9,6 +9,12 @@ import (
 // ErrInvalidAccessKeyID refuses a request whose access key is unknown, revoked or expired.
 var ErrInvalidAccessKeyID = &Error{"InvalidAccessKeyId", http.StatusForbidden, "The access key does not exist or has expired."}
 
+// ErrExpiryUnknown refuses a request whose signature, key or right has ended only by clocks that may be a minority.
+var ErrExpiryUnknown = ErrServiceUnavailable.WithMessage("The clocks of the nodes disagree on whether the request is still valid, and none has a majority.")
+
+// ErrStaleAccessKey refuses a request whose key was checked only in maps that precede a revocation.
+var ErrStaleAccessKey = newRefusal("StaleAccessKey", "An access key has been revoked, and the nodes that serve the request do not know yet which.")
+
 // Caller is the access key of a request, which a shard's leader or the control group checks again: the request may have been open since
 // before the key ended, or its gateway may have missed the revocation. It is zero for the root key, and for a request
 // without a key.
@@ -25,9 +31,29 @@ func (c Caller) IsRevoked(clusterMap *cluster.Map) bool {
 	return c.AccessKeyID != "" && clusterMap != nil && clusterMap.Version >= c.MapVersion && clusterMap.AccessKeys[c.AccessKeyID] == nil
 }
 
+// GetKeyMapVersion returns the version of the newest map that is known to have the key, or zero for a zero c.
+// The key must not be revoked in clusterMap, which may be nil.
+func (c Caller) GetKeyMapVersion(clusterMap *cluster.Map) uint64 {
+	if c.AccessKeyID == "" || clusterMap == nil {
+		return c.MapVersion
+	}
+	return max(c.MapVersion, clusterMap.Version)
+}
+
 // HasEnded reports whether the key is revoked, or has expired at nowUnixMilli.
 func (c Caller) HasEnded(clusterMap *cluster.Map, nowUnixMilli int64) bool {
 	return c.IsRevoked(clusterMap) || c.ExpiresUnixMilli != 0 && nowUnixMilli >= c.ExpiresUnixMilli
+}
+
+// Check returns ErrInvalidAccessKeyID if the key has ended at every time of now, and ErrExpiryUnknown if only at some.
+func (c Caller) Check(clusterMap *cluster.Map, now cluster.TimeInterval) *Error {
+	switch {
+	case c.HasEnded(clusterMap, now.Earliest.UnixMilli()):
+		return ErrInvalidAccessKeyID
+	case c.HasEnded(clusterMap, now.Latest.UnixMilli()):
+		return ErrExpiryUnknown
+	}
+	return nil
 }
 
 // BucketRequest is the S3 request that creates, changes or deletes a bucket. A nil one is the cluster's or its operator's own.

@@ -56,6 +56,9 @@ type Command struct {
 	Intent    *Intent    `cbor:"81,keyasint,omitzero"`
 	// Caller is checked by the leader, which leaves it out of the log entry.
 	Caller Caller `cbor:"53,keyasint,omitzero"`
+	// KeyMapVersion, unless zero, is that of the newest map in which the gateway or the leader has found the key of Caller.
+	// Only the leader sets it, from cluster.Version5 on.
+	KeyMapVersion uint64 `cbor:"120,keyasint,omitempty"`
 	// authorizer is not encoded, since only the gateway uses it.
 	authorizer Authorizer
 	// clientUnixMilli is not encoded, so only a leader on the gateway's node has it.
@@ -91,6 +94,8 @@ type Command struct {
 	// WriteOff removes the version or multipart upload that a ChunkOwner query returned, ignoring object lock.
 	// It does not use Bucket and Key.
 	WriteOff *ChunkOwner `cbor:"20,keyasint,omitempty"`
+	// FenceKeys is the version of a map that has revoked an access key. The shard then refuses each key that was last checked in an older one.
+	FenceKeys *uint64 `cbor:"121,keyasint,omitzero" since:"5"`
 
 	AdvanceEpoch   *AdvanceEpoch   `cbor:"21,keyasint,omitempty"`
 	CollectGarbage *CollectGarbage `cbor:"22,keyasint,omitempty"`

@@ -37,8 +37,8 @@ func (r *request) syncMap(timeout time.Duration) (*cluster.Map, error) {
 			return nil, err
 		}
 	}
-	if r.caller.HasEnded(clusterMap, now.Latest.UnixMilli()) {
-		return nil, object.ErrInvalidAccessKeyID
+	if refusal := r.caller.Check(clusterMap, now); refusal != nil {
+		return nil, refusal
 	}
 	return clusterMap, nil
 }
