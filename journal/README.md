@@ -111,6 +111,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [state-digest](state-digest.md) | a replica checks its own rows |
 | | [metadata-scrub](metadata-scrub.md), [metadata-salvage](metadata-salvage.md) | finding and containing rot and divergence in metadata |
 | | [upgrades](upgrades.md) | how a cluster version starts |
+| | [cluster-version-5](cluster-version-5.md) | the changes that had gone into a released version, and the audit for those without a gate |
 | | [obsolete-versions](obsolete-versions.md) | the data of versions 1 and 2 opens after a stop of all nodes, and nothing serves at them |
 | | [full-volumes](full-volumes.md), [restarts](restarts.md) | the ballast and who refuses; changed addresses, the lock and nginx |
 | | [usage-and-console](usage-and-console.md) | counting per bucket, logout, and what the status hid |
@@ -241,6 +242,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Recovery, backup and upgrade
 
+- [An unversioned delete could give other rows than in release 0.4.0](bug-delete-shortcut-has-no-version.md)
+- [During a held upgrade, no source of a rebuild yielded to its clients](bug-held-upgrade-disables-source-pacing.md)
+- [`config set` reported a change that an earlier release had ignored](bug-config-set-reports-an-ignored-setting.md)
 - [Two branches of the cluster map were compared by version](bug-forked-cluster-map.md)
 - [Wall clocks decided whether a recovery superseded a map](bug-clocks-order-map-branches.md)
 - [Voters that a recovery had removed formed a second cluster](bug-removed-voters-form-a-second-cluster.md)

@@ -18,6 +18,8 @@ group's storage. The process test compares mixed replicas with `verify`, but onl
 | `shard/testdata/version2-logs.cbor.gz` | 1d27b62 | 8 random logs of 300 steps |
 | `shard/testdata/version3-logs.cbor.gz` | ff7e82e | 16 such logs |
 | `control/testdata/version3-logs.cbor.gz` | ff7e82e | 46 logs of its control tests, scenarios and simulation, selected to cover each pair of successive command kinds that occurred |
+| `shard/testdata/version4-logs.cbor.gz` | eea5d304 | prefixes of 118 logs, with 5,991 entries ([cluster version 5](cluster-version-5.md)) |
+| `control/testdata/version4-logs.cbor.gz` | eea5d304 | prefixes of 49 logs, with 1,160 entries |
 
 The random logs use three keys and every operation of their version, with conditions, locks, slow uploads, missing receipts, intents,
 clock steps in both directions, and repeated calls with any attempt number, proxy ID and signing time. A quarter rise by one version
