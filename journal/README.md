@@ -221,6 +221,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A quarantined orphan was never freed](bug-quarantined-orphan-is-never-freed.md)
 - [A returned body disk was refused as foreign](bug-returned-body-disk-refused.md)
 - [A salvage needed space for a second database](bug-salvage-needs-space.md)
+- [A salvage by hard links hung on a pending snapshot, and failed for an absent table](bug-salvage-hangs-on-pending-ingest.md)
 - [An interrupted salvage kept its quarantine files](bug-interrupted-salvage-keeps-quarantine-files.md)
 - [One unreadable record header kept a body disk out of service](bug-segment-header-bad-sector.md)
 - [A drained node warned of lost bodies](bug-empty-segment-is-logged-as-lost.md)

@@ -12,7 +12,7 @@ exited until the operator freed up to twice the metadata's size. No row was lost
 With less free space than that, the salvage hard-links the database's files into the new directory. It checks each table's checksums, excises the whole key range of
 the damaged ones, and copies the readable rows of only those ranges. Pebble drops a table within an excised range without opening it, so a bad footer is no obstacle,
 and no bad block stays. The source does not change until the new directory is complete. It then loses the shared files, because it would keep compactions from freeing them.
-After any error, such as an absent table or a file system without hard links, the full copy runs as before.
+After any error, such as a file system without hard links, the full copy runs as before.
 
 With 16 shards, 83 MiB of metadata, 8 MiB free and 16 MiB of ballast, the node was down for under two seconds and the cluster healed, in one run.
 
@@ -28,6 +28,9 @@ That range is nearly the whole database for a table of level 0.
 | Without space, quarantine the whole directory and rejoin as a new incarnation | The rebuild needs the same space, so the node would have to delete a directory that may have the newest rows. The choice precedes any contact with the peers, and costs all replicas instead of one. A single node would lose its map. |
 | Drop the damaged replica without a quarantine file | It may be the only copy of acknowledged writes. |
 | Delete each source table once it is copied | A crash would leave neither database complete. |
+| Keep the linked source in place of the quarantine file | Not built. The node would start, but the source would hold the space that the replica's rebuild needs, and that of every table that a compaction replaces. A recovery would have to read replicas from it. |
+
+No option heals on that volume: the quarantined rows and the rebuilt replica need space at the same time.
 
 ## Tests
 

@@ -165,6 +165,7 @@ func (n *Node) makeMetadataConfig(directoryName string) metastore.Config {
 		FileSystem: n.getRowFileSystem(),
 		Directory:  n.getDataPath(directoryName), MemoryBytes: n.getMemoryShare(metadataMemoryPercent),
 		MaxMemtableBytes: n.Space.GetMaxMemtableBytes(), Logger: n.config.Logger, OnFatalError: n.environment.OnFatalError,
+		ExitProcess: n.environment.ExitProcess,
 	}
 }
 

@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // lockFileName is the file that Pebble locks. A link would share that lock.
@@ -30,7 +34,7 @@ func SalvageWithLinks(config Config, directory string) (destination *Store, resu
 	}()
 	damagedNames, replaced, err := source.findDamagedTables()
 	if err == nil {
-		err = linkFiles(config, directory)
+		err = source.linkFiles(config.FileSystem, directory, damagedNames)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -57,20 +61,30 @@ func SalvageWithLinks(config Config, directory string) (destination *Store, resu
 	return destination, result, nil
 }
 
-// findDamagedTables returns the files that fail a checksum, and the keys that they may contain.
-func (s *Store) findDamagedTables() (names []string, ranges KeyRanges, err error) {
-	levels, err := s.SSTables()
-	if err != nil {
-		return nil, nil, err
+// listTables stands in for SSTables, which fails if a file is absent. The caller has opened s for reading only.
+func (s *Store) listTables() (tables []pebble.SSTableInfo) {
+	for _, level := range s.DebugCurrentVersion().Levels {
+		for table := range level.All() {
+			tables = append(tables, pebble.SSTableInfo{TableInfo: table.TableInfo(), BackingSSTNum: table.TableBacking.DiskFileNum})
+		}
 	}
-	tables := slices.Concat(levels...)
+	return tables
+}
+
+func (s *Store) verifyNamedTable(name string) error {
+	path := s.Options.FS.PathJoin(s.Directory, name)
+	return verifyTwice(path, func() error { return s.verifyTable(context.Background(), path) })
+}
+
+// findDamagedTables returns the files that are absent or fail a checksum, and the keys that they may contain.
+func (s *Store) findDamagedTables() (names []string, ranges KeyRanges, err error) {
+	tables := s.listTables()
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
 	for _, table := range tables {
 		name := table.BackingSSTNum.String() + tableSuffix
-		path := s.Options.FS.PathJoin(s.Directory, name)
 		// Several tables can share a file.
 		if !slices.Contains(names, name) {
-			if err := verifyTwice(path, func() error { return s.verifyTable(context.Background(), path) }); err == nil {
+			if err := s.verifyNamedTable(name); err == nil {
 				continue
 			} else if !errors.Is(err, ErrCorrupt) {
 				return nil, nil, err
@@ -87,18 +101,41 @@ func (s *Store) findDamagedTables() (names []string, ranges KeyRanges, err error
 	return names, ranges, nil
 }
 
-// linkFiles relies on Pebble to write into no file that it finds at its start.
-func linkFiles(config Config, directory string) error {
-	fileSystem := config.FileSystem
-	names, err := fileSystem.List(config.Directory)
+// linkFiles relies on Pebble to write into no file that it finds at its start. It links no damaged table: before Pebble
+// opens, it flushes the ingests in its logs, reads the tables that those overlap, and repeats a failed flush without end.
+// An empty table stands in for each of damagedNames until the caller has excised it.
+func (s *Store) linkFiles(fileSystem vfs.FS, directory string, damagedNames []string) error {
+	names, err := fileSystem.List(s.Directory)
 	if err = errors.Join(err, fileSystem.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
+	isLive := map[string]bool{}
+	for _, table := range s.listTables() {
+		isLive[table.BackingSSTNum.String()+tableSuffix] = true
+	}
 	for _, name := range names {
-		path := fileSystem.PathJoin(config.Directory, name)
+		if name == corruptionFlagName || name == lockFileName || slices.Contains(damagedNames, name) {
+			continue
+		}
+		path := fileSystem.PathJoin(s.Directory, name)
 		info, err := fileSystem.Stat(path)
-		if err == nil && !info.IsDir() && name != corruptionFlagName && name != lockFileName {
+		// Such a table is an unfinished output, or else that of an ingest, without which the copy fails to open.
+		if err == nil && strings.HasSuffix(name, tableSuffix) && !isLive[name] {
+			if err = s.verifyNamedTable(name); errors.Is(err, ErrCorrupt) {
+				continue
+			}
+		}
+		if err == nil && !info.IsDir() {
 			err = fileSystem.Link(path, fileSystem.PathJoin(directory, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, name := range damagedNames {
+		file, err := fileSystem.Create(fileSystem.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.Options.MakeWriterOptions(0, s.TableFormat())).Close()
 		}
 		if err != nil {
 			return err

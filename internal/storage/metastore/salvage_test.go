@@ -91,10 +91,11 @@ func TestSalvageCopiesOnlyNewestRowsAndReportsAllOthers(t *testing.T) {
 	}
 }
 
-// ingestRandomState replaces the state of group with up to three rows, as a snapshot does.
-func ingestRandomState(t *testing.T, store *Store, random *rand.Rand, group cluster.GroupID) {
-	const path = "snapshot"
-	file, err := store.Options.FS.Create(path, vfs.WriteCategoryUnspecified)
+const snapshotPath = "snapshot"
+
+// writeRandomState writes the table that replaces the state of group with up to three rows, as a snapshot does.
+func writeRandomState(t *testing.T, store *Store, random *rand.Rand, group cluster.GroupID) {
+	file, err := store.Options.FS.Create(snapshotPath, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), store.Options.MakeWriterOptions(0, store.TableFormat()))
 	require.NoError(t, writer.DeleteRange(SpaceState.MakeGroupKey(group), GetPrefixEnd(SpaceState.MakeGroupKey(group))))
@@ -102,7 +103,6 @@ func ingestRandomState(t *testing.T, store *Store, random *rand.Rand, group clus
 		require.NoError(t, writer.Set(SpaceState.MakeGroupKey(group, byte(50*index+random.IntN(50))), fmt.Append(nil, random.Uint64())))
 	}
 	require.NoError(t, writer.Close())
-	require.NoError(t, store.Ingest(t.Context(), []string{path}))
 }
 
 func TestSalvageResurrectsNoRowAfterTheLossOfARangeDeletion(t *testing.T) {
@@ -113,7 +113,8 @@ func TestSalvageResurrectsNoRowAfterTheLossOfARangeDeletion(t *testing.T) {
 		require.NoError(t, err)
 		for range 1 + random.IntN(3) {
 			if group := cluster.GroupID(random.IntN(salvagedGroupCount)); random.IntN(2) == 0 {
-				ingestRandomState(t, store, random, group)
+				writeRandomState(t, store, random, group)
+				require.NoError(t, store.Ingest(t.Context(), []string{snapshotPath}))
 			} else {
 				require.NoError(t, errors.Join(DeletePrefix(store, SpaceState.MakeGroupKey(group)), store.Flush()))
 			}

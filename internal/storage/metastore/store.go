@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -35,9 +36,13 @@ type Config struct {
 	// OnFatalError is called when Pebble cannot continue, for example after a failed sync.
 	// It must not return. Nil panics.
 	OnFatalError func(error)
+	// ExitProcess, unless nil, is called when a corrupt database may block Open or Close. It has the contract of GuardLogSyncs.
+	ExitProcess func(error)
 
 	// isLinkedCopy opens a database that still has damaged tables, and starts no background job that would read them.
 	isLinkedCopy bool
+	// stuckFlushTimeout, unless zero, replaces defaultStuckFlushTimeout.
+	stuckFlushTimeout time.Duration
 }
 
 // Store is the node's metadata database. All writes share one write-ahead log,
@@ -126,6 +131,10 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		}
 	}}
 	options.EventListener.CompactionBegin, options.EventListener.CompactionEnd = store.compactions.recordStart, store.compactions.recordEnd
+	if config.ExitProcess != nil {
+		detector := &stuckFlushDetector{exitProcess: config.ExitProcess, timeout: cmp.Or(config.stuckFlushTimeout, defaultStuckFlushTimeout)}
+		options.EventListener.FlushEnd = detector.recordFlush
+	}
 	options.EventListener.BackgroundError = func(err error) {
 		logger.Errorf("background error: %v", err)
 		// Pebble's statistics job does not call DataCorruption.
