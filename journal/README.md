@@ -246,6 +246,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [An unversioned delete could give other rows than in release 0.4.0](bug-delete-shortcut-has-no-version.md)
 - [During a held upgrade, no source of a rebuild yielded to its clients](bug-held-upgrade-disables-source-pacing.md)
 - [`config set` reported a change that an earlier release had ignored](bug-config-set-reports-an-ignored-setting.md)
+- [`kavrel verify` of release 0.4.0 never ended after a split](bug-earlier-verify-never-ends.md)
 - [Two branches of the cluster map were compared by version](bug-forked-cluster-map.md)
 - [Wall clocks decided whether a recovery superseded a map](bug-clocks-order-map-branches.md)
 - [Voters that a recovery had removed formed a second cluster](bug-removed-voters-form-a-second-cluster.md)

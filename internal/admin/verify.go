@@ -60,7 +60,7 @@ func (s *Server) StartVerify(ctx context.Context, request *adminapi.VerifyReques
 		}
 	}
 	v := &adminapi.Verification{
-		VerifyRequest: *request, ClusterID: health.FormatClusterID(o.Map.ClusterID),
+		VerifyRequest: *request, ClusterID: health.FormatClusterID(o.Map.ClusterID), FormatVersion: cluster.SupportedVersion,
 		BadCopies: []adminapi.BadCopy{}, Pending: []adminapi.VerifyCursor{}, Failed: []adminapi.VerifyCursor{},
 	}
 	v.BadMetadata, v.HasMetadata = []adminapi.BadMetadata{}, request.Bucket == ""
@@ -173,6 +173,10 @@ func (s *Server) ContinueVerify(ctx context.Context, v *adminapi.Verification) (
 	}
 	if clusterID := health.FormatClusterID(m.ClusterID); v.ClusterID != clusterID {
 		return nil, newBadRequest("the verification belongs to cluster %q, and this is cluster %s", v.ClusterID, clusterID)
+	}
+	needsVersion5 := func(shard *cluster.Placement) bool { return shard.Split != nil || len(shard.HolderSets) > 0 }
+	if v.FormatVersion < cluster.Version5 && slices.ContainsFunc(m.Shards, needsVersion5) {
+		return nil, newBadRequest("a release before 0.5.0 has started or resumed this verification, and cannot follow splits or fragments; start it again with `kavrel verify` of release %s", releaseNumber)
 	}
 	step := &verifyStep{
 		server: s, clusterMap: m, namer: newChunkNamer(m), deadline: time.Now().Add(verifyStepDuration),

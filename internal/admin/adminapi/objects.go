@@ -27,6 +27,9 @@ type Verification struct {
 	// MetadataByteCount is the size of the metadata files that were read.
 	MetadataByteCount int64         `json:"metadata_byte_count"`
 	BadMetadata       []BadMetadata `json:"bad_metadata"`
+	// FormatVersion is the highest cluster version of the release that started the verification. A command of a release
+	// before version 5 drops it, together with ChildShards and VerifyCursor.SlotCount.
+	FormatVersion uint32 `json:"format_version,omitempty"`
 	// ChildShards are the shards that a split has created and whose replicas have been added to Pending.
 	ChildShards []uint32 `json:"child_shards,omitempty"`
 	// Pending are the replicas that are not finished, and Failed those that could not be read to their end.
