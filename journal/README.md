@@ -305,6 +305,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Recoveries and membership changes beside wrong rows](bug-recovery-of-wrong-rows.md)
 - [An unacknowledged write of release 0.2.0 blocked its key after the upgrade](bug-unacknowledged-intent-blocks-its-key.md)
 - [Three answers of MinIO were taken at face value](bug-other-stores-changed-keys-and-tags.md)
+- [The client of other stores dropped tags and changed headers](bug-client-library-changes-tags-and-headers.md)
+- [An import from MinIO omitted the rest of a bucket](bug-import-omits-the-rest-of-a-bucket.md)
+- [An import published objects whose ACLs were disabled](bug-import-publishes-disabled-acls.md)
+- [An import dropped the locks that its key could not read](bug-import-drops-unreadable-locks.md)
 - [A promotion did not fence a failing source, and kept its grant of anonymous deletion](bug-promotion-left-two-ways-to-lose-data.md)
 - [An empty replica was reported as complete](bug-rebuilt-replica-reported-complete.md)
 

@@ -67,6 +67,19 @@ func (i *Importer) Reauthorize(bucket *cluster.Bucket) error {
 	return nil
 }
 
+// publicACLAuthorizer is the object.Authorizer of a write that makes a version public.
+type publicACLAuthorizer struct{ importer *Importer }
+
+func (a publicACLAuthorizer) Reauthorize(bucket *cluster.Bucket) error {
+	switch {
+	case bucket.PublicAccessBlock.BlocksPublicACLs || bucket.ObjectOwnership == cluster.OwnerEnforced:
+		return object.ErrAccessDenied.WithMessage("The version has a public ACL, and bucket %q has BlockPublicAcls or BucketOwnerEnforced.", bucket.Name)
+	case !bucket.HasPublicObjects:
+		return object.ErrInvalidRequest.WithMessage("The remote bucket has got its first public ACL during the import.")
+	}
+	return a.importer.Reauthorize(bucket)
+}
+
 // Copy adds the entries that the bucket lacks, in any order. It returns an error only if no version could succeed.
 func (i *Importer) Copy(ctx context.Context, entries []remote.Entry) (*Outcome, error) {
 	store := &siteapi.Store{Gateway: i.Gateway, Bucket: i.Bucket, Authorizer: i}
@@ -132,9 +145,16 @@ func (i *Importer) copyVersion(ctx context.Context, store *siteapi.Store, entry 
 			}
 		}()
 	}
+	wasPublic := stored != nil && stored.Attributes.IsPublic
 	version, contentMD5, err := i.Source.Describe(ctx, entry)
 	if version == nil || err != nil || stored != nil && !stored.Attributes.AdoptState(&version.Attributes, time.Now().UnixMilli()) {
 		return Outcome{PresentCount: 1}, err
+	}
+	if version.Attributes.IsPublic && !wasPublic {
+		store = &siteapi.Store{Gateway: i.Gateway, Bucket: i.Bucket, Authorizer: publicACLAuthorizer{i}}
+		if err := store.Authorizer.Reauthorize(i.Bucket); err != nil {
+			return Outcome{}, err
+		}
 	}
 	if stored != nil || version.Size == 0 && version.PartCount == 0 {
 		return Outcome{CopiedCount: 1}, store.PutVersion(ctx, version, nil, nil)

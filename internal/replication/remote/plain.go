@@ -5,15 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"github.com/minio/minio-go/v7/pkg/tags"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
@@ -39,6 +39,10 @@ type plainBucket struct {
 	// source is nil in an import.
 	source  *cluster.Bucket
 	uploads interruptedUploads
+	record  *cluster.Remote
+	// connection and inspected cache the results of getConnection and Inspect.
+	connection atomic.Pointer[connection]
+	inspected  atomic.Pointer[cluster.Bucket]
 }
 
 func openPlainBucket(record *cluster.Remote, endpoint *url.URL, transport *http.Transport, name string, source *cluster.Bucket, sourceID string) (Bucket, error) {
@@ -49,7 +53,7 @@ func openPlainBucket(record *cluster.Remote, endpoint *url.URL, transport *http.
 	if err != nil {
 		return nil, err
 	}
-	return &plainBucket{client: client, transport: transport, name: name, sourceID: sourceID, source: source}, nil
+	return &plainBucket{client: client, transport: transport, name: name, sourceID: sourceID, source: source, record: record}, nil
 }
 
 func convertPlainError(err error, concernsVersion bool) error {
@@ -124,6 +128,8 @@ func (*plainBucket) OrdersByArrival() bool { return true }
 type plainHistory struct {
 	// found is the latest copy of that version, or nil. It is not meaningful for a delete marker.
 	found *minio.ObjectInfo
+	// hasTags describes found.
+	hasTags bool
 	// latest is the current version or delete marker if that must stay current after a write of the version, or nil.
 	latest *minio.ObjectInfo
 	// needsWrite means that the version is absent or outdated, or that it is current only at the source.
@@ -154,11 +160,11 @@ func (b *plainBucket) searchHistory(ctx context.Context, version *destination.Ve
 			}
 			continue
 		}
-		info, err := b.client.StatObject(ctx, b.name, version.Key, minio.StatObjectOptions{VersionID: listed.VersionID})
+		header, err := b.headObject(ctx, version.Key, listed.VersionID)
 		if err != nil {
 			return history, err
 		}
-		stored := parseOrigin(info.Metadata)
+		stored := parseOrigin(header)
 		if stored.Sequence < version.Sequence && stored.IsLate && !version.IsDeleteMarker {
 			continue
 		} else if stored.Sequence < version.Sequence {
@@ -174,7 +180,8 @@ func (b *plainBucket) searchHistory(ctx context.Context, version *destination.Ve
 			// A delete marker cannot be inserted below a newer version.
 			return plainHistory{needsWrite: mustBeCurrent}, nil
 		} else if stored.Sequence == version.Sequence {
-			history.found, history.needsWrite = &info, stored.isOutdated(version) || mustBeCurrent && latest.VersionID != listed.VersionID
+			history.hasTags = header.Get("X-Amz-Tagging-Count") != ""
+			history.found, history.needsWrite = &listed, stored.isOutdated(version) || mustBeCurrent && latest.VersionID != listed.VersionID
 			return history, nil
 		}
 	}
@@ -195,8 +202,8 @@ func (b *plainBucket) checkKey(ctx context.Context, key string) error {
 	} else if !strings.HasPrefix(key, "/") {
 		return nil
 	}
-	info, err := b.client.StatObject(ctx, b.name, "/"+ownerKey, minio.StatObjectOptions{})
-	if err == nil && info.Metadata.Get(originHeader) == "" {
+	header, err := b.headObject(ctx, "/"+ownerKey, "")
+	if err == nil && header.Get(originHeader) == "" {
 		return fmt.Errorf("%w: it would drop the leading slash of the key", destination.ErrVersionRefused)
 	} else if isAbsent(err) {
 		return nil
@@ -204,31 +211,15 @@ func (b *plainBucket) checkKey(ctx context.Context, key string) error {
 	return convertPlainError(err, true)
 }
 
-func convertTags(version *destination.Version) map[string]string {
-	converted := map[string]string{}
-	for _, tag := range version.Attributes.Tags {
-		converted[tag.Key] = tag.Value
-	}
-	return converted
-}
-
-func (b *plainBucket) getTags(ctx context.Context, info *minio.ObjectInfo) (map[string]string, error) {
-	if info.UserTagCount == 0 && info.Metadata.Get("X-Amz-Tagging-Count") == "" {
-		return nil, nil
-	}
-	stored, err := b.client.GetObjectTagging(ctx, b.name, info.Key, minio.GetObjectTaggingOptions{VersionID: info.VersionID})
-	if err != nil {
-		return nil, err
-	}
-	return stored.ToMap(), nil
-}
-
 func (b *plainBucket) compareVersion(ctx context.Context, version *destination.Version) (history plainHistory, isDifferent bool, err error) {
 	if history, err = b.searchHistory(ctx, version); err != nil || history.needsWrite || version.IsDeleteMarker {
 		return history, history.needsWrite, err
 	}
-	stored, err := b.getTags(ctx, history.found)
-	return history, !maps.Equal(stored, convertTags(version)), err
+	var stored []object.Tag
+	if history.hasTags {
+		stored, err = b.getTags(ctx, version.Key, history.found.VersionID)
+	}
+	return history, !slices.Equal(stored, sortTags(version.Attributes.Tags)), err
 }
 
 func (b *plainBucket) PutVersion(ctx context.Context, version *destination.Version, open destination.OpenContent) error {
@@ -239,7 +230,7 @@ func (b *plainBucket) PutVersion(ctx context.Context, version *destination.Versi
 	switch {
 	case err != nil || !isDifferent:
 	case !history.needsWrite:
-		err = b.putTags(ctx, version, history.found.VersionID)
+		err = b.putTags(ctx, version.Key, history.found.VersionID, version.Attributes.Tags)
 	case version.IsDeleteMarker:
 		err = b.addDeleteMarker(ctx, version.Key)
 	default:
@@ -248,17 +239,6 @@ func (b *plainBucket) PutVersion(ctx context.Context, version *destination.Versi
 		}
 	}
 	return convertPlainError(err, true)
-}
-
-func (b *plainBucket) putTags(ctx context.Context, version *destination.Version, versionID string) error {
-	if len(version.Attributes.Tags) == 0 {
-		return b.client.RemoveObjectTagging(ctx, b.name, version.Key, minio.RemoveObjectTaggingOptions{VersionID: versionID})
-	}
-	converted, err := tags.MapToObjectTags(convertTags(version))
-	if err != nil {
-		return fmt.Errorf("%w: %w", destination.ErrVersionRefused, err)
-	}
-	return b.client.PutObjectTagging(ctx, b.name, version.Key, converted, minio.PutObjectTaggingOptions{VersionID: versionID})
 }
 
 // addDeleteMarker checks versioning first, because the same request would otherwise destroy a version.
@@ -284,25 +264,13 @@ func (b *plainBucket) repeatVersion(ctx context.Context, latest *minio.ObjectInf
 }
 
 func (b *plainBucket) putObject(ctx context.Context, version *destination.Version, o origin, open destination.OpenContent) error {
-	metadata := &version.Attributes.Metadata
-	options := minio.PutObjectOptions{
-		UserMetadata: map[string]string{originHeader: o.encode()}, UserTags: convertTags(version),
-		ContentType: metadata.ContentType, ContentEncoding: metadata.ContentEncoding, ContentDisposition: metadata.ContentDisposition,
-		ContentLanguage: metadata.ContentLanguage, CacheControl: metadata.CacheControl,
-		// A bucket with a default retention requires the MD5, for which the client holds the content or one part in memory.
-		SendContentMd5: true,
-	}
-	options.Expires, _ = http.ParseTime(metadata.Expires)
-	for name, value := range metadata.User {
-		if header := http.CanonicalHeaderKey(userMetadataPrefix + name); header != originHeader {
-			options.UserMetadata[header] = value
-		}
-	}
+	header := formatAttributes(&version.Attributes)
+	header.Set(originHeader, o.encode())
 	put := b.putInParts
 	if version.Size <= minPartBytes {
 		put = b.putWhole
 	}
-	info, err := put(ctx, version, options, open)
+	info, err := put(ctx, version, header, open)
 	if err == nil && isReplaceable(version.Key, info.VersionID) {
 		return destination.ErrUnversioned
 	}

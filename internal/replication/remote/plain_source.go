@@ -5,10 +5,13 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/hex"
+	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,6 +27,17 @@ import (
 const dateShift = 8
 
 func (b *plainBucket) Inspect(ctx context.Context) (*cluster.Bucket, error) {
+	if cached := b.inspected.Load(); cached != nil {
+		return cached, nil
+	}
+	record, err := b.readSettings(ctx)
+	if err == nil {
+		b.inspected.Store(record)
+	}
+	return record, err
+}
+
+func (b *plainBucket) readSettings(ctx context.Context) (*cluster.Bucket, error) {
 	record := &cluster.Bucket{}
 	versioning, err := b.client.GetBucketVersioning(ctx, b.name)
 	if err != nil && minio.ToErrorResponse(err).StatusCode != http.StatusNotImplemented {
@@ -45,26 +59,20 @@ func (b *plainBucket) ListPage(ctx context.Context, prefix, startAfter string, c
 	if err != nil {
 		return nil, err
 	}
-	options := minio.ListObjectsOptions{WithVersions: record.Versioning != cluster.VersioningOff, Recursive: true, Prefix: prefix, StartAfter: startAfter}
-	for listed := range b.client.ListObjectsIter(ctx, b.name, options) {
-		if listed.Err != nil {
-			return nil, convertPlainError(listed.Err, false)
-		} else if len(entries) >= count && listed.Key != entries[len(entries)-1].Key {
-			break
-		} else if listed.Key == ownerKey || listed.Key == startAfter {
-			continue
-		}
+	listing := keyListing{b, record.Versioning != cluster.VersioningOff}
+	page, err := listing.readPage(ctx, prefix, startAfter, count)
+	if err != nil {
+		return nil, convertPlainError(err, false)
+	}
+	for _, listed := range page {
 		summary := object.Summary{
 			Size: listed.Size, ETag: listed.ETag, ModifiedUnixMilli: listed.LastModified.UnixMilli(),
-			HasVersionID: listed.VersionID != "" && listed.VersionID != "null", IsNoncurrent: options.WithVersions && !listed.IsLatest,
+			HasVersionID: listed.VersionID != "" && listed.VersionID != "null", IsNoncurrent: listing.withVersions && !listed.IsLatest,
 		}
 		if summary.IsDeleteMarker = listed.IsDeleteMarker; listed.IsDeleteMarker {
 			summary.Size, summary.ETag = 0, ""
 		}
 		entries = append(entries, Entry{Key: listed.Key, VersionID: listed.VersionID, Summary: summary})
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
 	}
 	// Some stores list the delete markers of a page apart from its versions.
 	slices.SortStableFunc(entries, compareListedEntries)
@@ -95,11 +103,11 @@ func (b *plainBucket) readOrigins(ctx context.Context, entries []Entry) error {
 	for index := range entries {
 		if entry := &entries[index]; !entry.Summary.IsDeleteMarker {
 			group.Go(func() error {
-				info, err := b.client.StatObject(ctx, b.name, entry.Key, minio.StatObjectOptions{VersionID: entry.VersionID})
+				header, err := b.headObject(ctx, entry.Key, entry.VersionID)
 				if isAbsent(err) {
 					return nil
 				}
-				if origin := parseOrigin(info.Metadata); origin.Sequence != 0 && origin.Size == info.Size {
+				if origin := parseOrigin(header); origin.Sequence != 0 && strconv.FormatInt(origin.Size, 10) == header.Get("Content-Length") {
 					entry.Summary, entry.HasOrigin = origin.Summary, true
 				}
 				return convertPlainError(err, false)
@@ -149,69 +157,88 @@ func (b *plainBucket) Describe(ctx context.Context, entry *Entry) (*destination.
 	if entry.Summary.IsDeleteMarker {
 		return version, nil, nil
 	}
-	info, err := b.client.StatObject(ctx, b.name, entry.Key, minio.StatObjectOptions{VersionID: entry.VersionID})
+	record, err := b.Inspect(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	header, err := b.headObject(ctx, entry.Key, entry.VersionID)
 	if isAbsent(err) {
-		return nil, nil, nil
+		return nil, nil, b.checkUnlisted(ctx, record, entry)
 	} else if err != nil {
 		return nil, nil, convertPlainError(err, false)
 	}
-	header := info.Metadata
+	eTag := getETag(header)
 	if entry.HasOrigin {
 		version.Version = parseOrigin(header).Version
 		version.Summary = entry.Summary
-	} else if info.ETag != entry.Summary.ETag {
+	} else if eTag != entry.Summary.ETag {
 		return nil, nil, object.ErrVersionChanged
 	}
-	version.Attributes.Metadata = convertMetadata(&info)
-	if lock := &version.Attributes.Lock; !entry.HasOrigin {
-		lock.LegalHold = object.LegalHold(header.Get("X-Amz-Object-Lock-Legal-Hold"))
-		if mode := header.Get("X-Amz-Object-Lock-Mode"); mode != "" {
-			until, err := time.Parse(time.RFC3339, header.Get("X-Amz-Object-Lock-Retain-Until-Date"))
-			if err != nil {
-				return nil, nil, err
-			}
-			lock.Retention = object.Retention{Mode: cluster.RetentionMode(mode), UntilUnixMilli: until.UnixMilli()}
+	version.Attributes.Metadata = parseMetadata(header)
+	if !entry.HasOrigin {
+		if version.Attributes.Lock, err = b.getLock(ctx, record, entry, header); err != nil {
+			return nil, nil, err
 		}
 	}
-	// A store may omit the ID null from its answer, and a request without an ID reads the tags of the current version.
-	info.VersionID = entry.VersionID
-	stored, err := b.getTags(ctx, &info)
-	for _, key := range slices.Sorted(maps.Keys(stored)) {
-		version.Attributes.Tags = append(version.Attributes.Tags, object.Tag{Key: key, Value: stored[key]})
+	// HEAD omits the count of the tags for a key that may not read them.
+	if version.Attributes.Tags, err = b.getTags(ctx, entry.Key, entry.VersionID); err != nil && !isNotImplemented(err) {
+		return nil, nil, fmt.Errorf("GetObjectTagging: %w", convertPlainError(err, false))
 	}
 	// The ETag of an encrypted object need not be its MD5.
-	contentMD5, _ := hex.DecodeString(info.ETag)
-	if len(info.ETag) != 2*md5.Size || len(contentMD5) != md5.Size || header.Get("X-Amz-Server-Side-Encryption") != "" {
+	contentMD5, _ := hex.DecodeString(eTag)
+	if len(eTag) != 2*md5.Size || len(contentMD5) != md5.Size || header.Get("X-Amz-Server-Side-Encryption") != "" {
 		contentMD5 = nil
 	}
-	return version, contentMD5, convertPlainError(err, false)
+	return version, contentMD5, nil
 }
 
-func convertMetadata(info *minio.ObjectInfo) object.Metadata {
-	header := info.Metadata
-	metadata := object.Metadata{
-		ContentType: info.ContentType, ContentEncoding: header.Get("Content-Encoding"), ContentDisposition: header.Get("Content-Disposition"),
-		ContentLanguage: header.Get("Content-Language"), CacheControl: header.Get("Cache-Control"), User: map[string]string{},
-	}
-	if !info.Expires.IsZero() {
-		metadata.Expires = info.Expires.UTC().Format(http.TimeFormat)
-	}
-	for name, values := range header {
-		if suffix, isUser := strings.CutPrefix(name, userMetadataPrefix); isUser && name != originHeader {
-			metadata.User[strings.ToLower(suffix)] = strings.Join(values, ",")
+func isNotImplemented(err error) bool {
+	failure := minio.ToErrorResponse(err)
+	return failure.StatusCode == http.StatusNotImplemented || failure.Code == minio.NotImplemented
+}
+
+// checkUnlisted fails if the store still lists a version that it does not serve.
+func (b *plainBucket) checkUnlisted(ctx context.Context, record *cluster.Bucket, entry *Entry) error {
+	for listed := range (keyListing{b, record.Versioning != cluster.VersioningOff}).listKey(ctx, entry.Key) {
+		if listed.Err != nil {
+			return convertPlainError(listed.Err, false)
+		} else if listed.VersionID == entry.VersionID && !listed.IsDeleteMarker {
+			return errors.New("the remote lists the version, but answers its HEAD with status 404")
 		}
 	}
-	return metadata
+	return ctx.Err()
+}
+
+// getLock asks for each part of a lock that header lacks, because HEAD omits it for a key that may not read it.
+func (b *plainBucket) getLock(ctx context.Context, record *cluster.Bucket, entry *Entry, header http.Header) (lock object.Lock, err error) {
+	document := struct{ Status, Mode, RetainUntilDate string }{
+		header.Get("X-Amz-Object-Lock-Legal-Hold"), header.Get("X-Amz-Object-Lock-Mode"), header.Get("X-Amz-Object-Lock-Retain-Until-Date"),
+	}
+	for _, part := range []struct{ value, subresource, operation string }{{document.Mode, "retention", "GetObjectRetention"}, {document.Status, "legal-hold", "GetObjectLegalHold"}} {
+		if part.value != "" || !record.ObjectLock.IsEnabled {
+			continue
+		}
+		_, err := b.callObject(ctx, objectRequest{method: http.MethodGet, key: entry.Key, versionID: entry.VersionID, subresource: part.subresource}, &document)
+		if err != nil && minio.ToErrorResponse(err).Code != "NoSuchObjectLockConfiguration" {
+			return lock, fmt.Errorf("%s: %w", part.operation, convertPlainError(err, false))
+		}
+	}
+	if lock.LegalHold = object.LegalHold(document.Status); document.Mode == "" {
+		return lock, nil
+	}
+	until, err := time.Parse(time.RFC3339, document.RetainUntilDate)
+	lock.Retention = object.Retention{Mode: cluster.RetentionMode(document.Mode), UntilUnixMilli: until.UnixMilli()}
+	return lock, err
 }
 
 func (b *plainBucket) OpenContent(ctx context.Context, entry *Entry) (io.ReadCloser, error) {
-	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, entry.Key, minio.GetObjectOptions{VersionID: entry.VersionID})
+	response, err := b.sendObjectRequest(ctx, objectRequest{method: http.MethodGet, key: entry.Key, versionID: entry.VersionID})
 	if err != nil {
 		return nil, convertPlainError(err, false)
 	}
-	if info.ETag != entry.Summary.ETag && !entry.HasOrigin {
-		_ = body.Close()
+	if getETag(response.Header) != entry.Summary.ETag && !entry.HasOrigin {
+		_ = response.Body.Close()
 		return nil, object.ErrVersionChanged
 	}
-	return body, nil
+	return response.Body, nil
 }

@@ -69,20 +69,25 @@ func (u *interruptedUploads) add(upload *multipartUpload) (evicted []*multipartU
 	return evicted
 }
 
-func (b *plainBucket) putWhole(ctx context.Context, version *destination.Version, options minio.PutObjectOptions, open destination.OpenContent) (minio.UploadInfo, error) {
+func (b *plainBucket) putWhole(ctx context.Context, version *destination.Version, header http.Header, open destination.OpenContent) (minio.UploadInfo, error) {
 	content, err := open(ctx, 0, version.Size)
 	if err != nil {
 		return minio.UploadInfo{}, err
 	}
 	defer content.Close()
-	return b.client.PutObject(ctx, b.name, version.Key, content, version.Size, options)
+	body := make([]byte, version.Size)
+	if _, err := io.ReadFull(content, body); err != nil {
+		return minio.UploadInfo{}, err
+	}
+	header, err = b.callObject(ctx, objectRequest{method: http.MethodPut, key: version.Key, header: header, body: body}, nil)
+	return minio.UploadInfo{VersionID: header.Get("X-Amz-Version-Id")}, err
 }
 
 // putInParts continues an interrupted upload of version, if that has the same metadata.
-func (b *plainBucket) putInParts(ctx context.Context, version *destination.Version, options minio.PutObjectOptions, open destination.OpenContent) (info minio.UploadInfo, err error) {
+func (b *plainBucket) putInParts(ctx context.Context, version *destination.Version, header http.Header, open destination.OpenContent) (info minio.UploadInfo, err error) {
 	core, name := minio.Core{Client: b.client}, object.VersionName{Key: version.Key, Sequence: version.Sequence}
 	// The stamp grows with each change in the shard.
-	unstamped := parseOrigin(http.Header{originHeader: {options.UserMetadata[originHeader]}})
+	unstamped := parseOrigin(header)
 	unstamped.Stamp = 0
 	upload := b.uploads.take(name)
 	if upload != nil && (upload.origin != unstamped.encode() || !slices.Equal(upload.tags, version.Attributes.Tags)) {
@@ -90,10 +95,13 @@ func (b *plainBucket) putInParts(ctx context.Context, version *destination.Versi
 		upload = nil
 	}
 	if upload == nil {
-		upload = &multipartUpload{name: name, origin: unstamped.encode(), tags: version.Attributes.Tags}
-		if upload.id, err = core.NewMultipartUpload(ctx, b.name, version.Key, options); err != nil {
+		var document struct {
+			ID string `xml:"UploadId"`
+		}
+		if _, err = b.callObject(ctx, objectRequest{method: http.MethodPost, key: version.Key, subresource: "uploads", header: header}, &document); err != nil {
 			return info, err
 		}
+		upload = &multipartUpload{name: name, origin: unstamped.encode(), tags: version.Attributes.Tags, id: document.ID}
 	}
 	if err = b.putRemainingParts(ctx, upload, version.Size, open); err == nil {
 		info, err = core.CompleteMultipartUpload(ctx, b.name, version.Key, upload.id, upload.parts, minio.PutObjectOptions{})

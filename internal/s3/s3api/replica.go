@@ -230,12 +230,15 @@ func serveExport(r *request) error {
 			}
 		}
 		store := &siteapi.Store{Gateway: r.server.backend, Bucket: r.bucket, Caller: r.caller}
-		response.Version, err = store.DescribeVersion(r.ctx, call.Describe)
+		if response.Version, err = store.DescribeVersion(r.ctx, call.Describe); response.Version != nil && r.bucket.IgnoresPublicACLs() {
+			// An import does not copy the setting that disables the ACL.
+			response.Version.Attributes.IsPublic = false
+		}
 	default:
 		b := r.bucket
 		response.Bucket = &cluster.Bucket{
 			PrefixDepth: b.PrefixDepth, Versioning: b.Versioning, ObjectLock: cluster.ObjectLock{IsEnabled: b.ObjectLock.IsEnabled},
-			HasPublicObjects: b.HasPublicObjects, Term: b.Term,
+			HasPublicObjects: b.HasPublicObjects && !b.IgnoresPublicACLs(), Term: b.Term,
 		}
 	}
 	return r.writeSiteResponse(response, err)
