@@ -288,7 +288,7 @@ func (c *serverCommand) readMetadataKeys(config *node.Config) error {
 	if current == "" && previous != "" {
 		return errors.New("--previous-metadata-key-file needs --metadata-key-file; encrypted metadata cannot become plain again")
 	}
-	if c.MetadataKeyFile != "" && isInsideDirectory(c.MetadataKeyFile, config.DataDirectory) {
+	if c.MetadataKeyFile != "" && disk.IsInsideDirectory(c.MetadataKeyFile, config.DataDirectory) {
 		return fmt.Errorf("--metadata-key-file %s is inside --data-dir, so every copy of the metadata would include its key", c.MetadataKeyFile)
 	}
 	for _, key := range []string{current, previous} {
@@ -297,15 +297,6 @@ func (c *serverCommand) readMetadataKeys(config *node.Config) error {
 		}
 	}
 	return nil
-}
-
-// isInsideDirectory follows symbolic links in both paths. It is false if either does not exist.
-func isInsideDirectory(path, absoluteDirectory string) bool {
-	path, absoluteErr := filepath.Abs(path)
-	path, pathErr := filepath.EvalSymlinks(path)
-	directory, directoryErr := filepath.EvalSymlinks(absoluteDirectory)
-	relative, err := filepath.Rel(directory, path)
-	return errors.Join(absoluteErr, pathErr, directoryErr, err) == nil && filepath.IsLocal(relative)
 }
 
 // createDefaultRuntimeDirectory returns a directory in memory that depends on nothing but the user and

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -35,7 +34,7 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 	}
 	defer enforceClockRange(config.Logger, exit)()
 	defer enforceClockLimit(cluster.GetClockRangeEnd(), config.Logger, exit)()
-	if relative, err := filepath.Rel(getAbsolutePath(config.DataDirectory), getAbsolutePath(config.RuntimeDirectory)); err == nil && filepath.IsLocal(relative) {
+	if disk.IsInsideDirectory(config.RuntimeDirectory, config.DataDirectory) {
 		return fmt.Errorf("--runtime-dir %s is inside --data-dir %s, so a restored disk would go unnoticed; choose another directory",
 			config.RuntimeDirectory, config.DataDirectory)
 	}
@@ -67,13 +66,6 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 		BootID: strings.TrimSpace(bootID), ReadBirthTime: readBirthTime,
 		OnFatalError: exitProcess, ExitProcess: exitProcess, stopProgress: stopProgress,
 	})
-}
-
-func getAbsolutePath(path string) string {
-	if absolute, err := filepath.Abs(path); err == nil {
-		return absolute
-	}
-	return path
 }
 
 // runIncarnations restarts the node whenever the cluster has replaced it or its metadata is corrupt.
