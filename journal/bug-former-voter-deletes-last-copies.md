@@ -18,6 +18,8 @@ the holders to its sources. Both use existing messages, so they need no cluster 
 **Cost.** One report per 1,024 deleted bodies. A former replica keeps its space while its shard has no leader or a lost chunk. Each page of lost chunks costs one small call
 per storage node in each pass.
 
-**Limit.** A rotted body counts until it is read, as everywhere, so a voter with unread damage still permits the deletion.
+**Limit.** A rotted body counts until it is read, as everywhere, so a voter with unread damage still permits the deletion. That loses a body only if it has rotted on every voter
+since its last scrub, because the successor hashed what it fetched. Having a voter rehash each page first was designed and not built: it rereads all that a returning node holds,
+outside the pacing of repair, and keeps that node's space for about two days per 200 TB at 1 GB/s.
 
 **Tests.** `TestLostBodiesAreFetchedFromAFormerVoter`, `TestFormerVoterKeepsItsBodiesWhileNoVoterIsComplete`. Both fail without either half of the fix.

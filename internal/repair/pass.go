@@ -14,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
+	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
 type passResult uint8
@@ -230,6 +231,7 @@ func (p *pass) recordFailure(b *batch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.failures.StallReason = cmp.Or(b.storeError, b.fetchError, errors.New("no node can supply a good copy")).Error()
+	p.failures.LacksSpace = errors.Is(b.storeError, chunkstore.ErrFull)
 	if b.storeError != nil {
 		return
 	}

@@ -29,6 +29,8 @@ type Backlog struct {
 	HasUnverifiedBodies bool `cbor:"20,keyasint,omitempty"`
 	// HasUncountedLoss means that a damaged file is still being checked, or that the node has no usable disk.
 	HasUncountedLoss bool `cbor:"130,keyasint,omitempty" since:"4"`
+	// LacksSpace means that the StallReason, if there is one, is that the node's body disks are full.
+	LacksSpace bool `cbor:"192,keyasint,omitempty" since:"5"`
 }
 
 // IsExact reports whether the replica has a verified copy of every referenced body that is not in its missing set.

@@ -154,6 +154,10 @@ func (r *reconciler) reconcileMembership(ctx context.Context, group *multiraft.G
 		newest := slices.MaxFunc(replicas, func(first, second cluster.ReplicaID) int { return cmp.Compare(first.Generation(), second.Generation()) })
 		return checkReplicas(newest) && checkReplicas(subtract(replicas, []cluster.ReplicaID{newest})...)
 	}
+	step.lacksSpace = func(voter cluster.ReplicaID) bool {
+		report := s.fetchReports(ctx, group, []cluster.ReplicaID{voter}, completeness.requiredIndexes)[0]
+		return report.IsCurrent && !report.IsUntrusted && report.Backlog.LacksSpace && report.Backlog.StallReason != ""
+	}
 	step.canConfirm = func(learner cluster.ReplicaID, voters []cluster.ReplicaID) bool {
 		recorded, err := listRecordedNodes.Call(ctx, s.config.Endpoint, learner.Node(), new(group.ID()))
 		return err == nil && !slices.ContainsFunc(voters, func(voter cluster.ReplicaID) bool { return !slices.Contains(recorded.Nodes, voter.Node()) })
@@ -161,7 +165,7 @@ func (r *reconciler) reconcileMembership(ctx context.Context, group *multiraft.G
 	hasMismatch, err := scrub.HasMismatch(s.config.Metadata, group)
 	step.hasMismatch = hasMismatch || err != nil
 	if step.isFinished() {
-		if step.areComplete(status.Membership.Voters...) {
+		if step.canReleaseSources() {
 			err = s.config.Control.ReportSettled(ctx, group.ID(), step.placement.Version)
 		}
 	} else if step.caughtUp, err = group.ListCaughtUpMembers(ctx); err == nil {

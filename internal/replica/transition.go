@@ -10,7 +10,7 @@ import (
 // transition decides the next step from a group's membership towards its placement. It performs no I/O.
 //
 // No step reduces the copies of a chunk: a voter that still has its data is swapped only for a complete learner,
-// and every outgoing member retires, and so keeps serving its bodies, until all voters are complete.
+// and every outgoing member retires, and so keeps serving its bodies, until canReleaseSources holds.
 type transition struct {
 	current    cluster.Membership
 	placement  *cluster.Placement
@@ -24,6 +24,8 @@ type transition struct {
 	hasMismatch bool
 	// areComplete asks replicas whether each has every body, in the current membership.
 	areComplete func(replicas ...cluster.ReplicaID) bool
+	// lacksSpace asks voter whether its backfill is stalled by full disks. Nil means no.
+	lacksSpace func(voter cluster.ReplicaID) bool
 	// canConfirm asks learner whether it can confirm the start of each of voters. Nil means yes.
 	canConfirm func(learner cluster.ReplicaID, voters []cluster.ReplicaID) bool
 }
@@ -167,10 +169,27 @@ func (t transition) swapVoters(next *cluster.Membership) bool {
 	return true
 }
 
-// removeRetiring drops the retiring members that are gone, and all of them once every voter is complete.
+// canReleaseSources reports whether every voter is complete. Except in a drain or a rebuild, a minority of earlier voters that have
+// no space for their bodies is not awaited, since they may get it only by the end of another move. Each outgoing voter has a
+// complete successor then, so no chunk has fewer copies than before the move.
+func (t transition) canReleaseSources() bool {
+	if t.areComplete(t.current.Voters...) {
+		return true
+	}
+	isSourceLeaving := t.placement.Reason == cluster.MoveDrain || t.placement.Reason == cluster.MoveRebuild
+	if isSourceLeaving || len(t.current.Voters) < len(t.placement.SourceNodes) || t.lacksSpace == nil {
+		return false
+	}
+	required := removeMatching(t.current.Voters, func(voter cluster.ReplicaID) bool {
+		return slices.Contains(t.placement.SourceNodes, voter.Node()) && t.lacksSpace(voter)
+	})
+	return len(required) < len(t.current.Voters) && 2*len(required) > len(t.current.Voters) && t.areComplete(required...)
+}
+
+// removeRetiring drops the retiring members that are gone, and all of them once canReleaseSources holds.
 func (t transition) removeRetiring(next *cluster.Membership) bool {
 	next.Retiring = removeMatching(t.current.Retiring, t.isGone)
-	if len(next.Retiring) > 0 && t.hasTargetVoters() && t.areComplete(t.current.Voters...) {
+	if len(next.Retiring) > 0 && t.hasTargetVoters() && t.canReleaseSources() {
 		next.Retiring = nil
 	}
 	return len(next.Retiring) < len(t.current.Retiring)

@@ -78,6 +78,34 @@ func TestLostVoterRetiresUntilEveryVoterIsComplete(t *testing.T) {
 	require.True(t, step.isFinished())
 }
 
+func TestMoveForSpaceEndsBesideAnEarlierVoterWithoutSpace(t *testing.T) {
+	for _, test := range []struct {
+		reason           cluster.MoveReason
+		incomplete, full []cluster.NodeID
+		isFinished       bool
+	}{
+		{cluster.MoveRebalance, []cluster.NodeID{2}, []cluster.NodeID{2}, true},
+		{cluster.MoveRedundancy, []cluster.NodeID{2}, []cluster.NodeID{2}, true},
+		{cluster.MoveRebalance, []cluster.NodeID{2}, nil, false},
+		{cluster.MoveRebalance, []cluster.NodeID{4}, []cluster.NodeID{4}, false},
+		{cluster.MoveRebalance, []cluster.NodeID{2, 4}, []cluster.NodeID{2}, false},
+		{cluster.MoveRebalance, []cluster.NodeID{1, 2}, []cluster.NodeID{1, 2}, false},
+		{cluster.MoveDrain, []cluster.NodeID{2}, []cluster.NodeID{2}, false},
+		{cluster.MoveRebuild, []cluster.NodeID{2}, []cluster.NodeID{2}, false},
+	} {
+		step := newTransition([]cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 4}, map[cluster.NodeID]cluster.NodeState{3: cluster.NodeLost})
+		step.placement.Reason, step.placement.SourceNodes = test.reason, []cluster.NodeID{1, 2, 3}
+		step.areComplete = func(replicas ...cluster.ReplicaID) bool {
+			return !slices.ContainsFunc(listNodes(replicas), func(node cluster.NodeID) bool { return slices.Contains(test.incomplete, node) })
+		}
+		step.lacksSpace = func(voter cluster.ReplicaID) bool { return slices.Contains(test.full, voter.Node()) }
+		step.runSteps()
+		require.Equal(t, test.isFinished, step.isFinished(), "%+v", test)
+		step.placement.SourceNodes = append(step.placement.SourceNodes, 5)
+		require.False(t, step.canReleaseSources(), "a source has no successor")
+	}
+}
+
 func TestGoneVoterLeavesWhileItsSuccessorBackfills(t *testing.T) {
 	step := newTransition([]cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 4}, map[cluster.NodeID]cluster.NodeState{3: cluster.NodeGone})
 	step.runSteps()

@@ -138,7 +138,7 @@ func listMembershipGuards() []guard {
 			transitionPath, "t.areComplete(learner)", "true",
 			nameScenario("TestDrainedNodeKeepsItsBodiesUntilEveryVoterIsComplete")},
 		{"I7", "a member retires until every voter is complete",
-			transitionPath, " && t.areComplete(t.current.Voters...)", "",
+			transitionPath, " && t.canReleaseSources()", "",
 			nameScenario("TestLostVoterRetiresUntilItsLastCopyIsFetched")},
 		{"I7", "bodies stay until their shard has settled elsewhere",
 			"internal/repair/deletion/decide.go", "shard.isSettledElsewhere() && shard.HasCompleteVoter", "shard.Replica == nil",
