@@ -30,7 +30,11 @@ func (c *condition) holds(q *query) bool {
 	if !isPresent {
 		return c.holdsIfAbsent
 	}
-	return slices.ContainsFunc(c.tests, func(test valueTest) bool { return test(actual, q) }) != c.isNegated
+	resolved := actual
+	if c.key.resolveAlias != nil {
+		resolved = c.key.resolveAlias(actual)
+	}
+	return slices.ContainsFunc(c.tests, func(test valueTest) bool { return test(actual, q) || resolved != actual && test(resolved, q) }) != c.isNegated
 }
 
 type operator struct {

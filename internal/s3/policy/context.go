@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // Request is what conditions can test of a request.
@@ -47,6 +49,8 @@ const (
 type contextKey struct {
 	types      valueType
 	isVariable bool
+	// resolveAlias, unless nil, returns the value that takes effect for a request's. A test passes for either.
+	resolveAlias func(value string) string
 	// isArgument means that the key is one of Request.Arguments.
 	isArgument bool
 	lookUp     func(*query) (value string, isPresent bool)
@@ -78,7 +82,7 @@ var contextKeys = map[string]*contextKey{
 
 	"s3:x-amz-acl":                    newArgumentKey("X-Amz-Acl", strings.ToLower),
 	"s3:x-amz-server-side-encryption": newArgumentKey("X-Amz-Server-Side-Encryption", strings.ToUpper),
-	"s3:x-amz-storage-class":          newArgumentKey("X-Amz-Storage-Class", strings.ToUpper),
+	"s3:x-amz-storage-class":          newStorageClassKey(),
 }
 
 func lookUpTime(q *query) (string, bool) { return strconv.FormatInt(q.Request.Time.Unix(), 10), true }
@@ -98,6 +102,17 @@ func newArgumentKey(name string, convertCase func(string) string) *contextKey {
 		text, _ := joinValues(q.Request.Arguments[name])
 		return convertCase(text), text != ""
 	}}
+}
+
+func newStorageClassKey() *contextKey {
+	key := newArgumentKey("X-Amz-Storage-Class", strings.ToUpper)
+	key.resolveAlias = func(name string) string {
+		if class, isKnown := object.ParseStorageClass(name); isKnown {
+			return class.String()
+		}
+		return name
+	}
+	return key
 }
 
 // newListingKey ignores the parameter in any other request, where it has no effect.

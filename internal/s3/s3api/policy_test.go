@@ -177,7 +177,12 @@ func TestDenyCoversEverySpellingOfAStorageClass(t *testing.T) {
 	f := newFixture(t)
 	f.setPolicy(`"Effect":"Deny","Principal":"*","Action":"s3:PutObject","Resource":"ARN:photos/*","Condition":{"StringEquals":{"s3:x-amz-storage-class":"STANDARD_IA"}}`)
 	f.requireSuccess("PUT", "/photos/a", "data", storageClassHeader, "standard")
-	f.requireCode("AccessDenied", "PUT", "/photos/a", "data", storageClassHeader, "standard_ia")
+	for _, class := range []string{"standard_ia", "GLACIER", "onezone_ia"} {
+		f.requireCode("AccessDenied", "PUT", "/photos/a", "data", storageClassHeader, class)
+	}
+	f.setPolicy(`"Effect":"Deny","Principal":"*","Action":"s3:PutObject","Resource":"ARN:photos/*","Condition":{"StringNotEquals":{"s3:x-amz-storage-class":"GLACIER"}}`)
+	f.requireSuccess("PUT", "/photos/a", "data", storageClassHeader, "GLACIER")
+	f.requireCode("AccessDenied", "PUT", "/photos/a", "data", storageClassHeader, "STANDARD_IA")
 }
 
 func TestAttributesNeedTheRightToReadTheVersion(t *testing.T) {
