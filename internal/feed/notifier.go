@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -38,6 +39,9 @@ func (n *notifier) deliverEvent(ctx context.Context, event *object.FeedEvent) er
 	}
 	if ctx.Err() == nil {
 		n.service.metrics.webhookDeliveries.WithLabelValues(name, formatResult(err)).Inc()
+	}
+	if errors.Is(err, webhook.ErrInvalidMessage) {
+		return eventError{err}
 	}
 	return err
 }

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -11,6 +13,8 @@ import (
 const (
 	// maxWindowEventCount bounds the events that wait in memory or are being delivered. One key may have half of them.
 	maxWindowEventCount = 1024
+	// minReadEventCount is the free space in the window from which its worker reads.
+	minReadEventCount = maxWindowEventCount / 4
 	// maxRunningCount bounds the concurrent deliveries of one queue.
 	maxRunningCount = 64
 	// maxBlockedKeyCount bounds the keys that a pass skips. At the limit, the pass ends early.
@@ -48,12 +52,14 @@ type window struct {
 	// failureCount counts consecutive failures. During an outage, no delivery starts before probeTime.
 	failureCount int
 	probeTime    time.Time
+	// probed has the positions that probes of the newest event have tried in this outage.
+	probed map[uint64]struct{}
 }
 
 func newWindow(getKey func(*object.FeedEvent) uint64) *window {
 	return &window{
 		getKey: getKey, known: map[uint64]struct{}{}, waiting: map[uint64][]*object.FeedEvent{},
-		blockedKeys: map[uint64]struct{}{}, passDelay: minRetryDelay,
+		blockedKeys: map[uint64]struct{}{}, probed: map[uint64]struct{}{}, passDelay: minRetryDelay,
 	}
 }
 
@@ -123,9 +129,45 @@ func (w *window) startNext(now time.Time) *object.FeedEvent {
 	if len(w.readyKeys) == 0 || w.runningCount >= maxRunningCount || w.isInOutage() && (w.runningCount > 0 || now.Before(w.probeTime)) {
 		return nil
 	}
+	if w.isInOutage() && w.failureCount%2 == 1 {
+		w.prioritizeNewestKey(now)
+	}
 	key := w.readyKeys[0]
 	w.readyKeys, w.runningCount = w.readyKeys[1:], w.runningCount+1
 	return w.waiting[key][0]
+}
+
+// prioritizeNewestKey selects every second probe, because the consumer may refuse only the older events. It moves
+// the newest event that is not in probed to the front. If the window is too full to read on, the pass skips the older ones.
+func (w *window) prioritizeNewestKey(now time.Time) {
+	if len(w.probed) >= maxWindowEventCount {
+		clear(w.probed)
+	}
+	getPriority := func(key uint64) uint64 {
+		position := w.waiting[key][0].Position
+		if _, isProbed := w.probed[position]; isProbed {
+			return 0
+		}
+		return position
+	}
+	candidates := slices.SortedStableFunc(slices.Values(w.readyKeys), func(a, b uint64) int { return cmp.Compare(getPriority(b), getPriority(a)) })
+	if w.getFreeCount() < minReadEventCount {
+		for _, key := range candidates[min(len(candidates), maxRunningCount):] {
+			w.skipKey(key, now)
+		}
+	}
+	newest := candidates[0]
+	others := slices.DeleteFunc(w.readyKeys, func(key uint64) bool { return key == newest || w.waiting[key] == nil })
+	w.readyKeys, w.probed[w.waiting[newest][0].Position] = slices.Insert(others, 0, newest), struct{}{}
+}
+
+// skipKey leaves the events of key to the next pass.
+func (w *window) skipKey(key uint64, now time.Time) {
+	for _, dropped := range w.waiting[key] {
+		delete(w.known, dropped.Position)
+	}
+	delete(w.waiting, key)
+	w.blockKey(key, now)
 }
 
 func (w *window) recordSuccess(event *object.FeedEvent) {
@@ -137,6 +179,7 @@ func (w *window) recordSuccess(event *object.FeedEvent) {
 	}
 	if w.isInOutage() {
 		w.restartPass()
+		clear(w.probed)
 	}
 	w.delivered, w.lastDelivered = append(w.delivered, event.Position), max(w.lastDelivered, event.Position)
 	w.runningCount, w.failureCount = w.runningCount-1, 0
@@ -144,12 +187,7 @@ func (w *window) recordSuccess(event *object.FeedEvent) {
 
 // recordFailure takes isEventError for a failure that says nothing about the deliveries of other events.
 func (w *window) recordFailure(event *object.FeedEvent, isEventError bool, now time.Time) {
-	key := w.getKey(event)
-	for _, dropped := range w.waiting[key] {
-		delete(w.known, dropped.Position)
-	}
-	delete(w.waiting, key)
-	w.blockKey(key, now)
+	w.skipKey(w.getKey(event), now)
 	w.runningCount, w.hasFailureInPass = w.runningCount-1, true
 	switch {
 	case isEventError && !event.IsFailed && event.Position <= w.previousPassEnd && len(w.failed) < object.MaxPageSize:

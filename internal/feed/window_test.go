@@ -116,3 +116,24 @@ func TestDeadConsumerGetsOneAttemptPerRetryDelay(t *testing.T) {
 	}
 	require.LessOrEqual(t, m.attemptCount, maxRunningCount+outageFailureCount+int(time.Minute/maxRetryDelay))
 }
+
+func TestRefusedEventsDelayANewerKeyByFewProbes(t *testing.T) {
+	for _, refusedCount := range []int{60, 3000} {
+		m := newWindowModel(t, 1)
+		isRefused := func(event *object.FeedEvent) bool { return event.Key != "accepted" }
+		for index := range refusedCount {
+			m.addEvent(fmt.Sprint(index))
+		}
+		for range 3000 {
+			m.step(isRefused)
+		}
+		m.addEvent("accepted")
+		m.addEvent("last")
+		// Two probes pass each window of events, and two each newer event.
+		maxProbeCount := 2*(refusedCount/maxWindowEventCount+2) + 1
+		for deadline := m.now.Add(time.Duration(maxProbeCount) * maxRetryDelay); m.now.Before(deadline); {
+			m.step(isRefused)
+		}
+		require.Empty(t, m.undelivered["accepted"], "refusedCount %d", refusedCount)
+	}
+}

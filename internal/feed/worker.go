@@ -116,7 +116,7 @@ func (w *worker) readEvents() error {
 			w.needsRead = true
 			continue
 		}
-		if !w.needsRead || freeCount < maxWindowEventCount/4 {
+		if !w.needsRead || freeCount < minReadEventCount {
 			return nil
 		}
 		if !w.shard.CanServe() {

@@ -30,6 +30,9 @@ const (
 // ErrRefused means that the target answered with a status other than 2xx. That includes a redirect.
 var ErrRefused = errors.New("the target refused the message")
 
+// ErrInvalidMessage is an ErrRefused whose status concerns the message, and not the URL, the secret or the target's load.
+var ErrInvalidMessage = fmt.Errorf("%w", ErrRefused)
+
 // Config configures NewTarget. Each zero field selects the default in parentheses.
 type Config struct {
 	// Name identifies the target in errors. They omit URL, whose path or query may be a secret.
@@ -137,7 +140,12 @@ func (t *Target) sendMessage(ctx context.Context, message Message) error {
 	if response.StatusCode/100 == 2 {
 		return nil
 	}
-	return fmt.Errorf("%w: status %d, expected 2xx", ErrRefused, response.StatusCode)
+	refusal := ErrRefused
+	switch response.StatusCode {
+	case http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType, http.StatusUnprocessableEntity:
+		refusal = ErrInvalidMessage
+	}
+	return fmt.Errorf("%w: status %d, expected 2xx", refusal, response.StatusCode)
 }
 
 // Close ends the idle connections. A running call of Deliver continues.
