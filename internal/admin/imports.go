@@ -11,6 +11,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/feed"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
@@ -72,16 +73,24 @@ func (s *Server) PrepareImport(ctx context.Context, request *adminapi.BucketImpo
 			return nil, err
 		}
 	}
+	term, reserved := min(origin.Term, cluster.MaxSourceTerm)+1, m.Buckets[request.Bucket]
+	if reserved != nil && reserved.Replica == nil {
+		if err := s.config.Feed.ReserveTerm(ctx, m, reserved, term); err != nil {
+			return nil, newError(http.StatusConflict, "the replica of bucket %q must learn of the import first, so that a failover keeps the order of versions: %v", request.Bucket, err)
+		}
+	}
 	return &adminapi.Empty{}, s.updateRole(ctx, request.Bucket, func(bucket *cluster.Bucket, _ string) error {
 		switch mode := bucket.GetTargetVersioning(); {
 		case bucket.Replica != nil:
 			return object.ErrInvalidRequest.WithMessage("Bucket %q is read-only. Promote it first.", bucket.Name)
+		case bucket.Replication != nil && (!feed.IsReplicatedBy(reserved, object.GetReplicationQueueID(bucket)) || reserved.Replica != nil):
+			return newError(http.StatusConflict, "the replication of bucket %q has changed during the call; repeat the import", bucket.Name)
 		case origin.Versioning != cluster.VersioningOff && mode != cluster.VersioningEnabled:
 			return object.ErrInvalidRequest.WithMessage("The remote bucket has versioning. Enable it for bucket %q first.", bucket.Name)
 		}
 		bucket.ObjectLock.IsEnabled = bucket.ObjectLock.IsEnabled || origin.ObjectLock.IsEnabled
 		bucket.HasPublicObjects = bucket.HasPublicObjects || origin.HasPublicObjects
-		bucket.Term = max(bucket.Term, min(origin.Term, cluster.MaxSourceTerm)+1)
+		bucket.Term = max(bucket.Term, term)
 		return nil
 	})
 }

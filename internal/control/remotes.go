@@ -76,6 +76,10 @@ func mergeReplicaRoles(m, other *cluster.Map) (effects []string) {
 		isSourceFenced := own.GetSource() != "" && own.GetSource() != theirs.GetSource() && theirs.Term > own.Term
 		if isDemoted := own.Replica == nil && theirs.Replica != nil && theirs.Term >= own.Term; isSourceFenced || isDemoted {
 			merged.Replica, merged.Term, merged.FormerSource, m.Buckets[name] = &cluster.Replica{}, theirs.Term, theirs.FormerSource, &merged
+			if theirs.GetSource() != "" {
+				// That source writes in theirs.Term, and the promotion of a bucket without a source takes no term.
+				merged.Term++
+			}
 			effects = append(effects, fmt.Sprintf("Bucket %q is read-only and accepts no source, because the other history has changed its role in a replication.", name))
 		}
 	}

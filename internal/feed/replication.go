@@ -35,7 +35,7 @@ func (s *Service) PrepareReplication(ctx context.Context, bucket *cluster.Bucket
 		case bucket.Replication == nil && opened.OrdersByArrival():
 			return nil, object.ErrAccessDenied.WithMessage("Remote %s cannot approve a source, so only the root key may replicate to it.", template.Remote)
 		default:
-			err = opened.Check(ctx)
+			err = opened.PutSettings(ctx, &next)
 		}
 	}
 	if err != nil {
@@ -53,6 +53,20 @@ func (s *Service) CheckDestination(ctx context.Context, m *cluster.Map, bucket *
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	return remote.Check(ctx)
+}
+
+// ReserveTerm must succeed before bucket, a bucket of m, takes term. Otherwise a promotion of its replica could take that too.
+func (s *Service) ReserveTerm(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, term uint32) error {
+	if bucket.Replication == nil || term <= bucket.Term {
+		return nil
+	}
+	remote, err := s.openRemoteBucket(m, bucket)
+	if err != nil || remote.OrdersByArrival() {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	return remote.PutSettings(ctx, &cluster.Bucket{Term: term})
 }
 
 // PublishProgress sends the destination of bucket its complete time and, if includesSettings, first the bucket's settings.

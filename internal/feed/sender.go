@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,13 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/replication/destination"
+	"github.com/kavrel/kavrel/internal/s3/siteapi"
 	"github.com/kavrel/kavrel/internal/shard"
 )
 
@@ -36,13 +39,17 @@ type remoteBucket struct {
 	callSlots chan struct{}
 	// memory bounds the content that those calls hold, so that a slow link leaves the gateway's to its clients.
 	memory *semaphore.Weighted
+	// settingsCalls has one call of PutSettings for all versions that wait for it.
+	settingsCalls singleflight.Group
 }
 
 // openRemoteBucket returns the destination of bucket, a replicated bucket of m.
 func (s *Service) openRemoteBucket(m *cluster.Map, bucket *cluster.Bucket) (*remoteBucket, error) {
 	return s.remotes.get(bucket.Name, codec.Marshal([]any{bucket.ID, bucket.Replication, m.Remotes[bucket.Replication.Remote]}), func() (*remoteBucket, error) {
 		opened, err := s.config.OpenDestination(m, bucket)
-		return &remoteBucket{opened, make(chan struct{}, maxRemoteCallCount), semaphore.NewWeighted(max(s.config.MemoryBytes, 2*maxDownloadBytes))}, err
+		return &remoteBucket{
+			Destination: opened, callSlots: make(chan struct{}, maxRemoteCallCount), memory: semaphore.NewWeighted(max(s.config.MemoryBytes, 2*maxDownloadBytes)),
+		}, err
 	})
 }
 
@@ -134,8 +141,33 @@ func (r *sender) deliverEvent(ctx context.Context, event *object.FeedEvent) erro
 	return err
 }
 
-func (r *sender) sendVersion(ctx context.Context, remote *remoteBucket, bucket *cluster.Bucket, event *object.FeedEvent, version *shard.FeedVersion) error {
+// sendVersion precedes version with the bucket's settings if the destination lacks them, because its own may make version public.
+func (r *sender) sendVersion(ctx context.Context, remote *remoteBucket, bucket *cluster.Bucket, event *object.FeedEvent, version *shard.FeedVersion) (err error) {
+	if bucket.Revision < version.BucketRevision {
+		if _, err = r.service.config.Control.SyncMap(ctx); err != nil {
+			return err
+		}
+		if bucket, remote, err = r.openRemote(); err != nil {
+			return err
+		}
+	}
+	if err = r.putVersion(ctx, remote, bucket, event, version); !errors.Is(err, siteapi.RefusalSettings) {
+		return err
+	}
+	_, settingsErr, _ := remote.settingsCalls.Do(fmt.Sprint(bucket.Revision), func() (any, error) {
+		return nil, remote.call(ctx, checkTimeout, func(ctx context.Context, _ func()) error { return remote.PutSettings(ctx, bucket) })
+	})
+	// The destination has stored the settings even if one of its shards is unavailable.
+	if err = r.putVersion(ctx, remote, bucket, event, version); errors.Is(err, siteapi.RefusalSettings) {
+		return cmp.Or(settingsErr, err)
+	}
+	return err
+}
+
+func (r *sender) putVersion(ctx context.Context, remote *remoteBucket, bucket *cluster.Bucket, event *object.FeedEvent, version *shard.FeedVersion) error {
 	sent := convertVersion(version)
+	// After a recovery, a shard can have a revision that the map has lost.
+	sent.SettingsRevision = min(version.BucketRevision, bucket.Revision)
 	// A scan queues few versions that the destination has in another state.
 	sent.IsNew = !event.IsFailed && (event.Kind.IsCreation() || event.Kind == cluster.EventScan)
 	heldBytes := min(sent.Size, maxDownloadBytes)

@@ -69,6 +69,14 @@ func (t *transaction) raiseTerm(term uint32) {
 	}
 }
 
+// refuseEarlierRevisions makes the shard refuse each request with an earlier revision of the bucket than the command has.
+func (t *transaction) refuseEarlierRevisions() {
+	if t.command.Bucket.Revision > t.bucket.DeliveredRevision {
+		t.bucket.DeliveredRevision = t.command.Bucket.Revision
+		t.storeBucket()
+	}
+}
+
 func (t *transaction) storeBucket() {
 	t.buckets[t.name.bucket] = t.bucket
 	t.set(tableBucket.makeKey(t.shard, uint64(t.name.bucket)), t.bucket)
@@ -79,9 +87,8 @@ func (t *transaction) syncBucket() *object.Result {
 		t.syncSubscriptions(t.command.SyncBucket)
 		t.raiseTerm(t.command.SyncBucket.Term)
 	}
-	if t.state.Version >= cluster.Version2 && t.command.Bucket.Revision > t.bucket.DeliveredRevision {
-		t.bucket.DeliveredRevision = t.command.Bucket.Revision
-		t.storeBucket()
+	if t.state.Version >= cluster.Version2 {
+		t.refuseEarlierRevisions()
 	}
 	return &object.Result{}
 }

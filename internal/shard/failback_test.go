@@ -125,3 +125,11 @@ func TestPurgeOfHiddenVersionsSparesComplianceAndCountsNoTombstone(t *testing.T)
 	require.Equal(t, []object.DeleteResult{{Error: errLocked}, {}}, f.run("", object.Command{PurgeHidden: purge}).Deleted)
 	require.Len(t, f.query("", object.Query{Hidden: &object.HiddenQuery{Limit: 10}}).Entries, 1)
 }
+
+func TestReplicatedVersionRefusesEarlierSettings(t *testing.T) {
+	f := newReplicaFixture(t)
+	late := f.newCommand(importedKey, object.Command{Import: newImport(6, 1)})
+	f.bucket.Revision++
+	require.Nil(t, f.sendImport(newImport(5, 1), true))
+	f.requireFailure(late, object.ErrStaleBucket)
+}

@@ -29,6 +29,8 @@ type FeedVersion struct {
 	Content *object.QueryResult
 	// Position is the LastPosition of the queue in that state. Equal positions imply equal states.
 	Position uint64
+	// BucketRevision, which only ReadVersion sets, covers each setting that was acknowledged before that state.
+	BucketRevision uint64
 }
 
 // ListQueues returns all queues, and the subscriptions of each bucket that has any.
@@ -91,7 +93,9 @@ func (r FeedReader) ReadVersion(id object.FeedQueueID, version object.VersionNam
 		if position = queue.LastPosition; row == nil {
 			return
 		}
-		if found = newFeedVersion(queue, n, row); len(row.Chunks) > 0 {
+		bucket, _ := v.getBucket(id.Bucket)
+		found = newFeedVersion(queue, n, row)
+		if found.BucketRevision = bucket.Revision; len(row.Chunks) > 0 {
 			found.Content = v.readVersion(row, &object.GetQuery{})
 		} else if row.Pin.IsMultipart {
 			for part := range v.scanPartsByOffset(row.Pin.ContentID, 0) {

@@ -31,6 +31,10 @@ func (t *transaction) importVersion(operation *object.Import, put *object.Put) *
 	case t.bucket.Versioning == cluster.VersioningOff && (incoming.HasVersionID || incoming.IsDeleteMarker || operation.IsDeletion):
 		return newFailure(object.ErrInvalidRequest.WithMessage("The bucket needs versioning for a version ID or a delete marker."))
 	}
+	if operation.Stamp.Approval != 0 {
+		// The settings that have preceded the version at its source may not have been delivered here yet.
+		t.refuseEarlierRevisions()
+	}
 	visible, hidden := t.findBySequence(t.name, incoming.Sequence), t.findHidden(t.name, incoming.Sequence)
 	stored := cmp.Or(visible, hidden)
 	isObsolete := stored != nil && !operation.Stamp.Supersedes(stored.Stamp)

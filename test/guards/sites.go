@@ -7,7 +7,18 @@ func listSiteGuards() []guard {
 	promotion := nameScenario("TestPromotionFencesTheSourceAndTurnsItReadOnly")
 	approval := nameScenario("TestNewApprovalRefillsTheReplicaAndOutranksItsOwnWrites")
 	failback := nameScenario("TestFailbackKeepsAndListsUnreplicatedChanges")
+	terms := nameScenario("TestPromotionOutranksEachTermOfTheSource")
 	return []guard{
+		{"P8", "the end of a demotion takes no term",
+			"internal/s3/siteapi/roles.go", "bucket.GetSource(); source != \"\" {", "bucket.GetSource(); true {", terms},
+		{"P8", "an import reserves its term at the replica",
+			"internal/feed/replication.go", "remote.PutSettings(ctx, &cluster.Bucket{Term: term})", "ctx.Err()", terms},
+		{"P8", "a replica has the term of each of its sequences",
+			"internal/s3/s3api/replica.go", "term > store.Bucket.Term", "false", nameScenario("TestPromotionOutranksASequenceAboveTheTermOfTheSource")},
+		{"P8", "a version follows the settings that preceded it",
+			"internal/s3/siteapi/store.go", "version.SettingsRevision > s.Bucket.Replica.SettingsRevision", "false", nameScenario("TestVersionFollowsTheSettingsThatPrecededIt")},
+		{"P8", "a replicated version is not read under earlier settings",
+			"internal/shard/import.go", "t.refuseEarlierRevisions()", "", namePackageTest("shard", "TestReplicatedVersionRefusesEarlierSettings")},
 		{"P8", "a late attempt changes nothing",
 			"internal/shard/import.go", "stored != nil && !operation.Stamp.Supersedes(stored.Stamp)", "false", convergence},
 		{"P8", "a deletion only hides",

@@ -28,7 +28,7 @@ var (
 // IncarnationError is the result of PutCompleteTime until cluster.Replication.RemoteIncarnation is Incarnation.
 type IncarnationError struct {
 	Incarnation uint64
-	// MinTerm is the lowest cluster.Bucket.Term whose versions sort above those that the destination has written itself.
+	// MinTerm is the cluster.Bucket.Term of the destination, whose versions sort above those that it has written itself.
 	MinTerm uint32
 }
 
@@ -68,7 +68,7 @@ type Destination interface {
 	// ListVersions returns a page of the replicated versions, and the marker of the next page or "". It returns
 	// errors.ErrUnsupported if the destination gets no deletions.
 	ListVersions(ctx context.Context, marker string) (versions []ListedVersion, nextMarker string, err error)
-	// PutSettings stores the settings of the source's record, unless it has those of a higher Revision.
+	// PutSettings stores the settings of the source's record, unless it has those of a higher Revision. It always takes a higher Term.
 	PutSettings(ctx context.Context, source *cluster.Bucket) error
 	// PutCompleteTime says that the destination has every change that was acknowledged before completeTime, which is
 	// zero if it may lack any. The time goes back after a recovery of the source.

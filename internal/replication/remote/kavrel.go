@@ -175,7 +175,7 @@ func (b *kavrelBucket) PutCompleteTime(ctx context.Context, completeTime time.Ti
 	request := &siteapi.Request{CompleteUnixMilli: new(max(completeTime.UnixMilli(), 0)), Incarnation: b.source.Replication.RemoteIncarnation}
 	response, err := b.call(ctx, request, nil)
 	if err == nil && response.Incarnation != request.Incarnation {
-		return destination.IncarnationError{Incarnation: response.Incarnation, MinTerm: min(response.Term, cluster.MaxSourceTerm-1) + 1}
+		return destination.IncarnationError{Incarnation: response.Incarnation, MinTerm: min(response.Term, cluster.MaxSourceTerm)}
 	}
 	return err
 }

@@ -80,7 +80,8 @@ func serveReplica(r *request) error {
 		}
 	}
 	// A refusal rests on a current record, because a source that is told of a promotion stops taking writes.
-	if r.bucket = r.server.backend.GetMap().Buckets[r.bucketName]; r.bucket == nil || siteapi.CheckSource(r.bucket, call.Source) != nil {
+	r.bucket = r.server.backend.GetMap().Buckets[r.bucketName]
+	if r.bucket == nil || siteapi.CheckSource(r.bucket, call.Source) != nil || call.Put != nil && call.Put.SettingsRevision > r.bucket.Replica.SettingsRevision {
 		if r.bucket, err = r.findFreshBucket(r.bucketName); err != nil {
 			return err
 		}
@@ -99,6 +100,10 @@ func serveReplica(r *request) error {
 	switch {
 	case call.Put != nil:
 		response.Transfer, err = r.storeSiteVersion(store, call.Put, call.Transfer)
+		if refusal, isRefusal := errors.AsType[*object.Error](err); isRefusal && refusal.Is(object.ErrQuotaExceeded) && store.Bucket.Quota.PrefixBytes > 0 {
+			// The source takes ErrQuotaExceeded for an outage, which would delay the other prefixes.
+			err = siteapi.RefusalPrefixQuota.WithMessage("%s", refusal.Message)
+		}
 	case call.Delete != nil:
 		err = store.HideVersion(r.ctx, call.Delete)
 	case call.CompleteUnixMilli != nil:
@@ -107,7 +112,7 @@ func serveReplica(r *request) error {
 		if err == nil && store.Bucket.Replica.AwaitsComparison && *call.CompleteUnixMilli != 0 && call.Incarnation == response.Incarnation {
 			err = r.recordComparison()
 		}
-	case call.Settings != nil && (call.Settings.Revision > r.bucket.Replica.SettingsRevision || r.bucket.NeedsDelivery()):
+	case call.Settings != nil && (call.Settings.Revision > r.bucket.Replica.SettingsRevision || call.Settings.Term > r.bucket.Term || r.bucket.NeedsDelivery()):
 		err = r.adoptSettings(call.Settings)
 	case call.Compare != nil:
 		response, err = r.compareVersions(store, call.Compare)
@@ -118,6 +123,11 @@ func serveReplica(r *request) error {
 }
 
 func (r *request) storeSiteVersion(store *siteapi.Store, version *siteapi.Version, transfer *object.Transfer) (*object.Transfer, error) {
+	if term := siteapi.GetSequenceTerm(store.Bucket, version.Sequence); term > store.Bucket.Term {
+		if err := r.adoptSettings(&cluster.Bucket{Term: term}); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case transfer != nil && version.IsNew:
 		return nil, store.ContinueTransfer(r.ctx, version, *transfer, siteapi.VerifyFrames(&r.body, transfer.Offset, version.Size))

@@ -37,6 +37,8 @@ var (
 	RefusalLoop        = &object.Error{Code: "ReplicationLoop", HTTPStatus: http.StatusConflict}
 	RefusalPromoted    = &object.Error{Code: "ReplicaPromoted", HTTPStatus: http.StatusConflict, Message: "It refuses its former source."}
 	RefusalTerm        = &object.Error{Code: "ReplicaTermExceeded", HTTPStatus: http.StatusConflict}
+	RefusalPrefixQuota = &object.Error{Code: "ReplicaPrefixQuotaExceeded", HTTPStatus: http.StatusConflict}
+	RefusalSettings    = &object.Error{Code: "ReplicaLacksSettings", HTTPStatus: http.StatusPreconditionFailed, Message: "The bucket lacks settings that have preceded the version."}
 )
 
 // Request starts the body of a call. At most one of the fields from Prepare to Describe is set. Without any, the call only checks.

@@ -1,7 +1,6 @@
 package siteapi
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -39,14 +38,37 @@ func Approve(bucket *cluster.Bucket, source string, sourceTerm uint32) error {
 	if bucket.GetTargetVersioning() != cluster.VersioningEnabled {
 		return RefusalUnversioned
 	}
-	if bucket.GetSource() != source {
+	isNew := bucket.GetSource() != source
+	if isNew {
 		awaitsComparison := bucket.Replication != nil || bucket.Replica != nil && bucket.Replica.AwaitsComparison
 		bucket.Replica = &cluster.Replica{Source: source, Approval: rand.Uint32N(math.MaxUint32) + 1, AwaitsComparison: awaitsComparison}
 	}
 	replica := *bucket.Replica
 	replica.MaxTerm = max(replica.MaxTerm, min(max(bucket.Term, sourceTerm), cluster.MaxSourceTerm)+cluster.TermsPerApproval)
 	bucket.Replica, bucket.Replication, bucket.FormerSource = &replica, nil, ""
+	if isNew {
+		// The source adopts this term, so its next versions sort above those that bucket has written itself.
+		bucket.Term++
+	}
 	return nil
+}
+
+// adoptTerm raises the term of a replica to sourceTerm. The term of a replica is never below that of its source,
+// which reserves each new one here first. So a promotion needs only the next.
+func adoptTerm(bucket *cluster.Bucket, sourceTerm uint32) error {
+	term := min(sourceTerm, cluster.MaxSourceTerm)
+	if term > bucket.Replica.MaxTerm {
+		return RefusalTerm.WithMessage("The source has term %d, expected at most %d. Each `kavrel replication approve %s --source %s` at that site allows %d more",
+			sourceTerm, bucket.Replica.MaxTerm, bucket.Name, bucket.Replica.Source, cluster.TermsPerApproval)
+	}
+	bucket.Term = max(bucket.Term, term)
+	return nil
+}
+
+// GetSequenceTerm returns the term that replica must have before it stores sequence. That exceeds the term of the source
+// if the source has imported a higher sequence, or if the membership generations of its shard have filled a term.
+func GetSequenceTerm(replica *cluster.Bucket, sequence object.Sequence) uint32 {
+	return min(uint32(sequence>>object.TermShift), replica.Replica.MaxTerm, cluster.MaxSourceTerm)
 }
 
 // getSequenceLimit returns a bound for the sequences that a source may write to replica. Together with Replica.MaxTerm,
@@ -75,17 +97,11 @@ func ApproveIfSafe(bucket *cluster.Bucket, ownID string, isEmpty bool, source st
 // AdoptSettings gives a replica the settings of its source, unless it has newer ones. The undelete period, the quota
 // and the notifications belong to each site.
 func AdoptSettings(bucket, source *cluster.Bucket) error {
-	if source.Revision <= bucket.Replica.SettingsRevision {
-		return nil
-	}
-	term := min(source.Term, cluster.MaxSourceTerm)
-	if term > bucket.Replica.MaxTerm {
-		return RefusalTerm.WithMessage("The source has term %d, expected at most %d. Each `kavrel replication approve %s --source %s` at that site allows %d more",
-			source.Term, bucket.Replica.MaxTerm, bucket.Name, bucket.Replica.Source, cluster.TermsPerApproval)
+	if err := adoptTerm(bucket, source.Term); err != nil || source.Revision <= bucket.Replica.SettingsRevision {
+		return err
 	}
 	replica := *bucket.Replica
 	replica.SettingsRevision, bucket.Replica = source.Revision, &replica
-	bucket.Term = max(bucket.Term, term)
 	if source.ObjectLock.IsEnabled {
 		bucket.ObjectLock = source.ObjectLock
 	}
@@ -99,12 +115,14 @@ func AdoptSettings(bucket, source *cluster.Bucket) error {
 }
 
 // Promote makes bucket writable. It then refuses its source, and its next versions sort above all that the source has
-// written or will write.
+// written or will write. A bucket without a source keeps its term, because the next one belongs to its own replica.
 func Promote(bucket *cluster.Bucket) error {
 	if bucket.Replica == nil {
 		return object.ErrInvalidRequest.WithMessage("Bucket %q is not a replica, and is writable already.", bucket.Name)
 	}
-	bucket.FormerSource, bucket.Term = cmp.Or(bucket.GetSource(), bucket.FormerSource), bucket.Term+1
+	if source := bucket.GetSource(); source != "" {
+		bucket.FormerSource, bucket.Term = source, bucket.Term+1
+	}
 	bucket.Replica = nil
 	return nil
 }

@@ -96,6 +96,9 @@ func (s *Store) storeVersion(ctx context.Context, version *Version, content io.R
 	if limit := getSequenceLimit(s.Bucket); s.Approval != 0 && version.Sequence >= limit {
 		return RefusalTerm.WithMessage("The sequence is %x, expected less than %x in term %d.", version.Sequence, limit, s.Bucket.Term)
 	}
+	if s.Approval != 0 && version.SettingsRevision > s.Bucket.Replica.SettingsRevision {
+		return RefusalSettings
+	}
 	if content != nil {
 		command := &object.Command{Key: version.Key, Put: &object.Put{Parts: version.Parts, Import: s.newImport(version)}}
 		body.Reader, body.Size, body.IsCopy = contentReader{content}, version.Size-body.Transfer.Offset, true

@@ -24,6 +24,8 @@ type Version struct {
 	// IsNew means that the destination is unlikely to have the content, which should therefore accompany the first request.
 	IsNew   bool               `cbor:"226,keyasint,omitempty"`
 	Updates object.UpdateTerms `cbor:"227,keyasint,omitzero"`
+	// SettingsRevision is a cluster.Bucket.Revision of the source that covers each setting which has preceded this state.
+	SettingsRevision uint64 `cbor:"228,keyasint,omitempty"`
 }
 
 // validate refuses a version that no client could have written, and that later reads might fail on.

@@ -1,0 +1,111 @@
+package scenarios
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/siteapi"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+func formatPublicPolicy(bucket, prefix string) []byte {
+	return fmt.Appendf(nil, `{"Statement":[{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::%s/%s*"}]}`, bucket, prefix)
+}
+
+func (f *fixture) getAnonymousStatus(m *machine, bucket, key string) int {
+	f.t.Helper()
+	response, err := m.SendS3Request(f.t.Context(), simcluster.Request{Method: http.MethodGet, Target: "/" + bucket + "/" + key, IsAnonymous: true})
+	require.NoError(f.t, err)
+	return response.Status
+}
+
+// putAndGetTerm writes key in the bucket with name, and returns the term in the ID of its version.
+func (f *fixture) putAndGetTerm(m *machine, name, key string) uint64 {
+	f.t.Helper()
+	response, err := m.SendS3Request(f.t.Context(), simcluster.Request{Method: http.MethodPut, Target: "/" + name + "/" + key})
+	require.NoError(f.t, err)
+	id, err := strconv.ParseUint(response.Header.Get("X-Amz-Version-Id"), 16, 64)
+	require.NoError(f.t, err)
+	return id >> object.TermShift
+}
+
+func TestPromotionOutranksEachTermOfTheSource(t *testing.T) {
+	selfImport := adminapi.BucketImport{Bucket: bucketName, Remote: simcluster.SelfRemote.Name, RemoteBucket: replicaName}
+	// Each function ends with the link down.
+	for name, raiseTerm := range map[string]func(*testing.T, *fixture, *machine){
+		"approval": func(_ *testing.T, f *fixture, _ *machine) { f.RemoteLink.MaxConnectionBytes.Store(1) },
+		"aborted switchover": func(t *testing.T, f *fixture, m *machine) {
+			f.waitForModel(m)
+			f.RemoteLink.MaxConnectionBytes.Store(1)
+			requireAdminCall(t, m, adminapi.DemoteBucket, adminapi.ReplicaRequest{Bucket: bucketName})
+			requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: bucketName})
+		},
+		"import": func(t *testing.T, f *fixture, m *machine) {
+			f.waitForModel(m)
+			requireAdminCall(t, m, adminapi.PrepareImport, selfImport)
+			f.RemoteLink.MaxConnectionBytes.Store(1)
+		},
+		"import during an outage": func(t *testing.T, f *fixture, m *machine) {
+			f.waitForModel(m)
+			// This key can read the replica, but not replicate to it.
+			key, remote := requireAdminCall(t, m, adminapi.CreateKey, adminapi.Key{IsReadOnly: true}), simcluster.SelfRemote
+			remote.IsReplacement, remote.AccessKey, remote.SecretKey = true, key.AccessKey, key.SecretKey
+			requireAdminCall(t, m, adminapi.AddRemote, remote)
+			_, err := simcluster.CallAdmin(t.Context(), m, adminapi.PrepareImport, &selfImport)
+			require.ErrorContains(t, err, "must learn of the import first")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				m := f.GetMachine(0)
+				f.replicateToSelf(m)
+				raiseTerm(t, f, m)
+				sourceTerm := f.putAndGetTerm(m, bucketName, "key")
+				requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName})
+				require.Greater(t, f.putAndGetTerm(m, replicaName, "key"), sourceTerm)
+			})
+		})
+	}
+}
+
+func TestPromotionOutranksASequenceAboveTheTermOfTheSource(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		const term = 9
+		m := f.GetMachine(0)
+		f.replicateToSelf(m)
+		version := &siteapi.Version{Key: "key", Stamp: 1}
+		version.Sequence, version.HasVersionID, version.ETag = term<<object.TermShift, true, "etag"
+		encoded := siteapi.EncodeRequest(&siteapi.Request{Source: f.getReplicaStatus(m).Source, Put: version})
+		require.Equal(t, http.StatusOK, f.sendToReplica(m, http.MethodPost, "?"+siteapi.ReplicaSelector+"="+sigv4.HashPayload(encoded), encoded).Status)
+		requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName})
+		require.EqualValues(t, term+1, f.putAndGetTerm(m, replicaName, "key"))
+	})
+}
+
+func TestVersionFollowsTheSettingsThatPrecededIt(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 3}, func(t *testing.T, f *fixture) {
+		m := f.GetMachine(0)
+		f.replicateToSelf(m)
+		for index := range 6 {
+			key := fmt.Sprint("secret", index)
+			f.requireStatus(http.StatusNoContent, m, http.MethodPut, "?policy", formatPublicPolicy(bucketName, ""))
+			f.waitForModel(m)
+			time.Sleep(time.Duration(index) * time.Second / 7)
+			f.requireStatus(http.StatusNoContent, m, http.MethodDelete, "?policy", nil)
+			f.putObject(m, key, objectSize)
+			for attemptCount := 0; f.sendToReplica(m, http.MethodHead, "/"+key, nil).Status != http.StatusOK; attemptCount++ {
+				require.Less(t, attemptCount, 1000)
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.Equal(t, http.StatusForbidden, f.getAnonymousStatus(m, replicaName, key))
+		}
+	})
+}
