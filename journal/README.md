@@ -311,6 +311,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [An import dropped the locks that its key could not read](bug-import-drops-unreadable-locks.md)
 - [A promotion did not fence a failing source, and kept its grant of anonymous deletion](bug-promotion-left-two-ways-to-lose-data.md)
 - [An empty replica was reported as complete](bug-rebuilt-replica-reported-complete.md)
+- [An alias passed a Deny on a storage class](bug-class-alias-passes-deny.md)
+- [Each refused event delayed other keys by 5 s](bug-refused-events-delay-other-keys.md)
+- [A replica served objects that were never public](bug-versions-overtake-settings.md)
+- [After a failback, an older write replaced a newer one](bug-source-takes-the-promotions-term.md)
 
 ### Access
 
