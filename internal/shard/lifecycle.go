@@ -9,7 +9,7 @@ import (
 )
 
 // uploadIdleEpochs is the number of epochs, about seven days, without a new part after which
-// a multipart upload is aborted even if no lifecycle rule applies.
+// a multipart upload is aborted if the map has lost its bucket. No client or rule can reach it then.
 const uploadIdleEpochs = 7 * 24 * 60
 
 // findBucket returns the map's record of a bucket, or nil.
@@ -42,11 +42,11 @@ func (p *plan) visitUpload(key, value []byte) scanStep {
 		return stepNextBucket
 	}
 	n := parseName(key)
-	isExpired := p.state.Epoch-upload.LastEpoch >= uploadIdleEpochs
+	var isExpired bool
 	var state object.BucketState
 	if bucket := p.findBucket(n.bucket); bucket != nil {
 		state = object.NewBucketState(bucket)
-		isExpired = isExpired || slices.ContainsFunc(bucket.LifecycleRules, func(rule cluster.LifecycleRule) bool {
+		isExpired = slices.ContainsFunc(bucket.LifecycleRules, func(rule cluster.LifecycleRule) bool {
 			return rule.IsActive() && strings.HasPrefix(n.key, rule.Prefix) &&
 				p.hasElapsed(upload.InitiatedUnixMilli, rule.AbortUploadDays)
 		})
@@ -54,7 +54,7 @@ func (p *plan) visitUpload(key, value []byte) scanStep {
 		// The map lacks a deleted bucket, but also one that is newer than the map. And a seal alone may be undone.
 		row, _ := p.getBucket(n.bucket)
 		state = object.BucketState{ID: n.bucket, Revision: row.Revision, Versioning: row.Versioning}
-		isExpired = isExpired || (row.isSealed() && p.clusterMap.Version > row.SealMapVersion)
+		isExpired = row.isSealed() && p.clusterMap.Version > row.SealMapVersion || p.state.Epoch-upload.LastEpoch >= uploadIdleEpochs
 	}
 	if isExpired {
 		operation := p.getExpire(state)

@@ -178,7 +178,13 @@ func TestAbandonedUploadsAreAborted(t *testing.T) {
 	f.runMaintenanceAfter(2 * day)
 	require.Equal(t, []string{"active", "idle"}, f.listKeys(object.ListUploads))
 
-	f.advanceEpochs(uploadIdleEpochs)
+	f.advanceEpochs(2 * uploadIdleEpochs)
+	f.runMaintenanceAfter(30 * day)
+	require.Equal(t, []string{"active", "idle"}, f.listKeys(object.ListUploads))
+
+	// A recovery has lost the bucket.
+	f.advanceEpochs(pendingScanEpochs)
+	f.clusterMap = &cluster.Map{Version: f.clusterMap.Version + 1}
 	commands, _ := f.plan()
 	f.putPart("active", id, 1, f.newContent(1))
 	f.requireSuccess(commands[0])
