@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"maps"
+	"mime"
 	"slices"
 	"strconv"
 	"strings"
@@ -114,6 +115,12 @@ func (r *request) checkSigV2URL() error {
 	if r.query.Has("versionId") && slices.ContainsFunc(r.query, isOverride) {
 		return newAmbiguityError("a response-* parameter beside versionId")
 	}
+	// It also adds any later override, such as a type under which the user's upload would run scripts.
+	if contentType := r.query.Get("response-content-type"); contentType != "" && canRunScripts(contentType) &&
+		!strings.HasPrefix(r.query.Get("response-content-disposition"), "attachment;") &&
+		slices.ContainsFunc(r.query, func(p sigv4.Parameter) bool { return isOverride(p) && p.Name < "response-content-type" }) {
+		return newAmbiguityError("the type of a web page beside another response-* parameter")
+	}
 	return r.requireOfBucket(func(bucket *cluster.Bucket) error {
 		if clusterMap := r.server.backend.GetMap(); bucket == nil && clusterMap != nil {
 			bucket = clusterMap.Buckets[r.bucketName]
@@ -124,6 +131,14 @@ func (r *request) checkSigV2URL() error {
 		}
 		return nil
 	})
+}
+
+// canRunScripts reports whether a browser renders contentType as a document, or guesses the type.
+func canRunScripts(contentType string) bool {
+	mediaType, _, err := mime.ParseMediaType(contentType)
+	group, subtype, _ := strings.Cut(mediaType, "/")
+	return err != nil || group == "multipart" || strings.HasSuffix(subtype, "+xml") ||
+		slices.Contains([]string{"", "*", "unknown", "html", "xml", "xsl"}, subtype)
 }
 
 func newAmbiguityError(subject string) *object.Error {

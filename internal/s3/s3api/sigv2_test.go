@@ -85,6 +85,7 @@ func TestAmbiguousSigV2URLNeedsTheOptionOfItsKey(t *testing.T) {
 	root.requireSuccess("PUT", "/vault", "", "x-amz-bucket-object-lock-enabled", "true")
 	root.requireSuccess("PUT", "/photos/a", "data")
 	root.requireSuccess("PUT", "/vault/a", "data")
+	const inline, signedInline = "response-content-disposition=inline%3Bfilename=a&response-content-type=", "response-content-disposition=inline;filename=a&response-content-type="
 	for _, testCase := range []struct {
 		method, path, query, signedHeaders, signedQuery string
 		isAmbiguous                                     bool
@@ -99,6 +100,14 @@ func TestAmbiguousSigV2URLNeedsTheOptionOfItsKey(t *testing.T) {
 		{"PUT", "/photos/c", "x-amz-tagging=a", "x-amz-tagging:a\n", "", true},
 		{"POST", "/photos/c", "uploads&x-amz-meta-a=b", "x-amz-meta-a:b\n", "?uploads", true},
 		{"GET", "/photos/a", "response-content-type=a&versionId=null", "", "?response-content-type=a&versionId=null", true},
+		// The signer's file name was "a&response-content-type=text/html".
+		{"GET", "/photos/a", inline + "text/html", "", "?" + signedInline + "text/html", true},
+		{"GET", "/photos/a", inline + "Image/SVG%2Bxml", "", "?" + signedInline + "Image/SVG+xml", true},
+		{"GET", "/photos/a", inline + "text/plain,text/html", "", "?" + signedInline + "text/plain,text/html", true},
+		{"GET", "/photos/a", inline + "unknown/unknown", "", "?" + signedInline + "unknown/unknown", true},
+		{"GET", "/photos/a", inline + "image/jpeg", "", "?" + signedInline + "image/jpeg", false},
+		{"GET", "/photos/a", strings.Replace(inline, "inline", "attachment", 1) + "text/html", "", "?" + strings.Replace(signedInline, "inline", "attachment", 1) + "text/html", false},
+		{"GET", "/photos/a", "response-content-type=text/html", "", "?response-content-type=text/html", false},
 		{"GET", "/vault/a", "", "", "", true},
 		{"PUT", "/vault/a", "", "", "", true},
 		{"HEAD", "/vault", "", "", "", true},
