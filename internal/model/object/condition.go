@@ -46,7 +46,8 @@ type Range struct {
 
 // Resolve returns the bytes that r selects from an object of the given size. A nil range selects all of them.
 func (r *Range) Resolve(size int64) (offset, length int64, isSatisfiable bool) {
-	if r == nil {
+	// A suffix that exceeds the object selects all of it, even if that is empty.
+	if r == nil || r.IsSuffix && r.SuffixLength > size {
 		return 0, size, true
 	}
 	first, last := r.First, size-1

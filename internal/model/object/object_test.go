@@ -35,7 +35,7 @@ func TestRangeResolve(t *testing.T) {
 		{&Range{IsSuffix: true, SuffixLength: 30}, 10, 0, 10, true},
 		{&Range{First: 10, Last: 20}, 10, 0, 0, false},
 		{&Range{IsSuffix: true}, 10, 0, 0, false},
-		{&Range{IsSuffix: true, SuffixLength: 1}, 0, 0, 0, false},
+		{&Range{IsSuffix: true, SuffixLength: 1}, 0, 0, 0, true},
 	} {
 		offset, length, isSatisfiable := test.selection.Resolve(test.size)
 		require.Equal(t, []any{test.offset, test.length, test.isSatisfiable}, []any{offset, length, isSatisfiable}, "%+v", test.selection)

@@ -47,11 +47,14 @@ func advanceMatch(pattern string, length int, value byte) int {
 }
 
 // RemoveImpliedCacheControl removes the Cache-Control that net/http adds to a request with "Pragma: no-cache". header is
-// that of the connection's current request. It stays unchanged if net/http has read its start ahead, with an earlier request.
-func (c *Connection) RemoveImpliedCacheControl(header http.Header) {
+// that of the connection's current request. If net/http has read its start ahead, with an earlier request, it stays unchanged
+// and isCertain is false.
+func (c *Connection) RemoveImpliedCacheControl(header http.Header) (isCertain bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if fields := c.header.fields; fields.protocolLength == len(protocolPattern) && fields.cacheControlLength < len(cacheControlPattern) {
+	fields := c.header.fields
+	if isCertain = fields.protocolLength == len(protocolPattern); isCertain && fields.cacheControlLength < len(cacheControlPattern) {
 		delete(header, "Cache-Control")
 	}
+	return isCertain
 }

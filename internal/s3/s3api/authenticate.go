@@ -16,7 +16,7 @@ import (
 	"github.com/kavrel/kavrel/internal/s3/token"
 )
 
-// emptyBodyCRC32 is what the JavaScript SDK puts in every presigned upload URL, whatever the body will be.
+// emptyBodyCRC32 is what the JavaScript SDK puts in every presigned upload URL beside the algorithm, whatever the body will be.
 const emptyBodyCRC32 = "AAAAAA=="
 
 // authenticate verifies the request's signature, if it has one, and sets r.accessKey.
@@ -29,6 +29,9 @@ func (r *request) authenticate() error {
 		return r.authenticateSigV2()
 	}
 	authorization, err := sigv4.Parse(r.http, r.query)
+	if err == nil && authorization.IsPresigned {
+		err = r.hoistSignedHeaders(&authorization)
+	}
 	if err == nil {
 		err = r.verifyAccessKey(authorization.AccessKeyID, r.getSessionToken(), func(secret string) error {
 			return r.server.verifier.Verify(r.http, r.query, &authorization, secret, r.startTime)
@@ -125,10 +128,22 @@ func (r *request) hoistQueryHeaders() error {
 			return object.ErrInvalidArgument.WithMessage("Query parameter %q is not a valid header name.", parameter.Name)
 		}
 		name := http.CanonicalHeaderKey(parameter.Name)
-		isPlaceholder := r.query.Get("x-amz-checksum-crc32") == emptyBodyCRC32 &&
+		isPlaceholder := r.query.Get("x-amz-checksum-crc32") == emptyBodyCRC32 && r.query.Get("x-amz-sdk-checksum-algorithm") == "CRC32" &&
 			(name == "X-Amz-Checksum-Crc32" || name == sdkAlgorithmHeader)
 		if !isPlaceholder && !isSigV4Field(name) {
 			if err := r.hoistParameter(name, parameter.Value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hoistSignedHeaders takes each header that a URL signs and its request lacks from the query, where the JavaScript SDK v2 repeats it.
+func (r *request) hoistSignedHeaders(authorization *sigv4.Authorization) error {
+	for _, parameter := range r.query {
+		if name := parameter.Name; (hasPrefixFold(name, amzPrefix) || isRepeatedHeader(name)) && authorization.IsHeaderSigned(name) {
+			if err := r.hoistAbsentHeaders(name); err != nil {
 				return err
 			}
 		}

@@ -152,7 +152,7 @@ func TestTagging(t *testing.T) {
 		f.requireCode("InvalidTag", "PUT", target, "<Tagging><TagSet>"+tag+tag+"</TagSet></Tagging>")
 		f.requireCode("MalformedXML", "PUT", target, "<!DOCTYPE a><Tagging><TagSet/></Tagging>")
 		f.requireCode("MalformedXML", "PUT", target, "<Tagging><TagSet><Tag><Key>"+strings.Repeat("<a>", 9)+strings.Repeat("</a>", 9)+"</Key></Tag></TagSet></Tagging>")
-		f.requireCode("EntityTooLarge", "PUT", target, strings.Repeat(" ", maxConfigurationBytes+1))
+		f.requireCode("EntityTooLarge", "PUT", target, strings.Repeat(" ", maxListBytes+1))
 		f.requireSuccess("DELETE", target, "")
 		require.NotContains(t, f.send("GET", target, "").body, "<Tag>")
 	}

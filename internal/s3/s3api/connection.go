@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
+	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/headerlimit"
 )
 
@@ -135,12 +136,16 @@ func addConnectionToContext(ctx context.Context, connection net.Conn) context.Co
 }
 
 // removeImpliedCacheControl keeps "Pragma: no-cache" from becoming an object's metadata.
-func (r *request) removeImpliedCacheControl() {
-	if r.http.Header["Pragma"] != nil {
-		if connection, isLimited := r.ctx.Value(headerLimitKey{}).(*headerlimit.Connection); isLimited {
-			connection.RemoveImpliedCacheControl(r.http.Header)
-		}
+func (r *request) removeImpliedCacheControl() error {
+	if r.getHeader("Pragma") != "no-cache" || r.getHeader("Cache-Control") != "no-cache" {
+		return nil
 	}
+	connection, isLimited := r.ctx.Value(headerLimitKey{}).(*headerlimit.Connection)
+	if isLimited && !connection.RemoveImpliedCacheControl(r.http.Header) && r.isMutation() && r.http.Method != http.MethodDelete {
+		r.setHeader("Connection", "close")
+		return object.ErrServiceUnavailable.WithMessage("In a pipelined upload, Pragma: no-cache cannot be told from Cache-Control. Retry it on a new connection.")
+	}
+	return nil
 }
 
 // response writes the response under stallTimeout.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxPartialDocumentBytes bounds the memory of all XML bodies that have arrived in part and are not small.
-	maxPartialDocumentBytes = 4 * maxBatchBytes
+	maxPartialDocumentBytes = 2 * maxBatchBytes
 	// smallDocumentBytes is comparable to the other memory of a connection. A body up to this size is never evicted.
 	smallDocumentBytes = 8 << 10
 	documentReadBytes  = 4 << 10

@@ -1,6 +1,10 @@
 package s3api
 
 import (
+	"bufio"
+	"bytes"
+	"net"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -93,4 +97,23 @@ func TestFileNameWithABackslashReplacesNoVariable(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, key)
 	}
+}
+
+func TestPipelinedUploadStoresNoPragma(t *testing.T) {
+	f := newFixture(t)
+	var messages bytes.Buffer
+	require.NoError(t, f.newRequest("PUT", "/photos/a", "data").Write(&messages))
+	require.NoError(t, f.newRequest("PUT", "/photos/b", "data", "Pragma", "no-cache").Write(&messages))
+	connection, err := net.Dial("tcp", f.address)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.Write(messages.Bytes())
+	require.NoError(t, err)
+	responses := bufio.NewReader(connection)
+	for _, expectedCode := range []string{"", "ServiceUnavailable"} {
+		response, err := http.ReadResponse(responses, nil)
+		require.NoError(t, err)
+		require.Equal(t, expectedCode, readResponse(t, response).code)
+	}
+	f.requireCode("NoSuchKey", "GET", "/photos/b", "")
 }

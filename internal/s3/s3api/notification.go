@@ -120,7 +120,7 @@ func getBucketNotifications(r *request) error {
 
 func putBucketNotifications(r *request) error {
 	var document notificationConfiguration
-	if err := r.readXML(maxConfigurationBytes, &document); err != nil {
+	if err := r.readXML(maxListBytes, &document); err != nil {
 		return err
 	}
 	rules, err := document.parse()

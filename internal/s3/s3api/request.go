@@ -98,7 +98,6 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 		release := r.delayCancellation()
 		defer release()
 	}
-	r.removeImpliedCacheControl()
 	r.body.initialize(writer, httpRequest, &s.transfers)
 	r.setHeader("X-Amz-Request-Id", r.id)
 	if s.isKeepAliveDisabled.Load() {
@@ -139,7 +138,7 @@ func newRequestID() string {
 
 // dispatch runs the stages that every request passes, none of which reads the body, and then its handler.
 func (r *request) dispatch() error {
-	if err := r.parseAddress(); err != nil {
+	if err := cmp.Or(r.parseAddress(), r.removeImpliedCacheControl()); err != nil {
 		return err
 	}
 	if r.http.Method != http.MethodOptions {

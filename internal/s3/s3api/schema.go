@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	maxXMLDepth        = 8
-	maxXMLElementCount = 5 * object.MaxPartCount
+	maxXMLDepth = 8
+	// maxXMLElementCount lets each part have its number, ETag, size and date, and an element for each of S3's ten checksums.
+	maxXMLElementCount = 16 * object.MaxPartCount
 	// maxEqualSignCount bounds the attributes of a tag, which encoding/xml allocates at once. Its text may be a key.
 	maxEqualSignCount = 2 * object.MaxKeyLength
 	byteOrderMark     = "\uFEFF"

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
@@ -175,4 +177,35 @@ func TestPresignedURLRepeatsHeadersInItsQuery(t *testing.T) {
 	}
 	// SigV2 does not sign this parameter, so it cannot stand for its header.
 	anonymous.requireCode("InvalidArgument", "PUT", sigV2Target, "data")
+}
+
+// The JavaScript SDK v2 signs these as headers and as parameters, and a browser sends only the URL.
+func TestPresignedURLSuppliesTheHeadersThatItSigns(t *testing.T) {
+	f := newFixture(t)
+	arguments := map[string]string{"x-amz-acl": privateACL, "x-amz-meta-name": "a  b", "x-amz-tagging": "a=b", "Cache-Control": "no-store"}
+	query := url.Values{"X-Amz-Expires": {"60"}}
+	template, err := http.NewRequestWithContext(t.Context(), "PUT", f.endpoint+"/photos/a", nil)
+	require.NoError(t, err)
+	for name, value := range arguments {
+		query.Set(name, value)
+		template.Header.Set(name, value)
+	}
+	template.URL.RawQuery = query.Encode()
+	presigned, _, err := v4.NewSigner().PresignHTTP(t.Context(), aws.Credentials{AccessKeyID: rootKeyID, SecretAccessKey: rootSecret}, template,
+		sigv4.UnsignedPayload, "s3", "any-region", time.Now(), func(options *v4.SignerOptions) { options.DisableHeaderHoisting = true })
+	require.NoError(t, err)
+	require.Contains(t, presigned, "cache-control%3Bhost%3Bx-amz-acl%3Bx-amz-meta-name%3Bx-amz-tagging")
+	anonymous, target := f.withKey(nil), strings.TrimPrefix(presigned, f.endpoint)
+	anonymous.requireCode("SignatureDoesNotMatch", "PUT", target, "data", aclHeader, publicReadACL)
+	anonymous.requireCode("SignatureDoesNotMatch", "PUT", strings.Replace(target, "x-amz-acl=private", "x-amz-acl=public-read", 1), "data")
+	anonymous.requireSuccess("PUT", target, "data")
+	header := f.requireSuccess("HEAD", "/photos/a?"+storedACLParameter, "").header
+	require.Equal(t, []string{privateACL, "a  b", "1", "no-store"},
+		[]string{header.Get(storedACLHeader), header.Get("X-Amz-Meta-Name"), header.Get("X-Amz-Tagging-Count"), header.Get("Cache-Control")})
+}
+
+func TestChecksumOfAnEmptyBodyInAURLIsVerifiedUnlessAnSDKAddedIt(t *testing.T) {
+	f := newFixture(t)
+	f.requireCode("BadDigest", "PUT", "/photos/a?x-amz-checksum-crc32=AAAAAA%3D%3D", "data")
+	f.requireSuccess("PUT", "/photos/a?x-amz-checksum-crc32=AAAAAA%3D%3D", "")
 }

@@ -80,7 +80,7 @@ func parseTaggingDocument(data []byte, maxCount int) ([]object.Tag, error) {
 }
 
 func (r *request) readTags(maxCount int) ([]object.Tag, error) {
-	data, err := r.readBody(maxConfigurationBytes, r.http.Header)
+	data, err := r.readBody(maxListBytes, r.http.Header)
 	if err != nil {
 		return nil, err
 	}

@@ -17,10 +17,12 @@ const (
 	xmlContentType = "application/xml"
 	// maxConfigurationBytes bounds a document that is stored, in the cluster map or with a version.
 	maxConfigurationBytes = 64 << 10
-	// maxLifecycleBytes has room for maxLifecycleRuleCount rules of a usual size.
-	maxLifecycleBytes = 256 << 10
-	// maxBatchBytes bounds a list of 1,000 keys or 10,000 parts.
-	maxBatchBytes = 4 << 20
+	// maxListBytes has room for 50 tags of character references, or 100 notifications with long filters.
+	maxListBytes = 256 << 10
+	// maxLifecycleBytes has room for maxLifecycleRuleCount rules with the longest ID and prefix.
+	maxLifecycleBytes = 2 << 20
+	// maxBatchBytes has room for 1,000 keys of character references, or 10,000 parts with every element.
+	maxBatchBytes = 8 << 20
 )
 
 // readBody returns the whole body once all its digests are verified. See openPayload for checksumHeader.

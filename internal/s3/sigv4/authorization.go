@@ -168,7 +168,7 @@ func (a *Authorization) parseQuery(query Query) (credential string, err error) {
 	a.signedHeaders = query.Get("X-Amz-SignedHeaders")
 	a.signature = query.Get(signatureParameter)
 	// A presigned URL signs a payload hash only as a header that it lists.
-	if a.PayloadHash == "" || !a.isHeaderSigned(PayloadHashHeader) {
+	if a.PayloadHash == "" || !a.IsHeaderSigned(PayloadHashHeader) {
 		a.PayloadHash = UnsignedPayload
 	}
 	return query.Get("X-Amz-Credential"), nil
@@ -183,7 +183,7 @@ func (a *Authorization) validate() (err error) {
 		return fmt.Errorf("%w: the credential's date differs from the signing time %s", ErrMalformed, a.timestamp)
 	case a.signature == "":
 		return fmt.Errorf("%w: missing Signature", ErrMalformed)
-	case !a.isHeaderSigned("host"):
+	case !a.IsHeaderSigned("host"):
 		return fmt.Errorf("%w: SignedHeaders does not list host", ErrMalformed)
 	}
 	// Strict order excludes repeats, which bounds the canonical request by the size of the request.
@@ -197,7 +197,8 @@ func (a *Authorization) validate() (err error) {
 	return nil
 }
 
-func (a *Authorization) isHeaderSigned(name string) bool {
+// IsHeaderSigned reports whether the signature lists the header name, in any case.
+func (a *Authorization) IsHeaderSigned(name string) bool {
 	for signedName := range strings.SplitSeq(a.signedHeaders, ";") {
 		if len(signedName) == len(name) && strings.EqualFold(signedName, name) {
 			return true

@@ -28,7 +28,7 @@ func (v *Verifier) Verify(request *http.Request, query Query, authorization *Aut
 	}
 	for name := range request.Header {
 		if strings.HasPrefix(name, "X-Amz-") && name != PayloadHashHeader && name != dateHeader &&
-			!authorization.isHeaderSigned(name) {
+			!authorization.IsHeaderSigned(name) {
 			return fmt.Errorf("%w: %s", ErrUnsignedHeader, strings.ToLower(name))
 		}
 	}
