@@ -94,6 +94,8 @@ func (v *view) runQuery(n name, query *object.Query) *object.QueryResult {
 		return v.queryHidden(query.Bucket, query.Hidden)
 	case query.Transfer != nil:
 		return v.queryTransfer(n, *query.Transfer)
+	case query.CallID != nil:
+		return &object.QueryResult{HasCallEffect: v.hasCallEffect(*query.CallID)}
 	case query.ReadsCompleteTime:
 		bucket, _ := v.getBucket(query.Bucket)
 		return &object.QueryResult{CompleteTime: bucket.CompleteTime}
@@ -101,6 +103,20 @@ func (v *view) runQuery(n name, query *object.Query) *object.QueryResult {
 		return v.queryChunkOwner(*query.ChunkOwner)
 	}
 	return &object.QueryResult{Error: object.ErrInvalidRequest.WithMessage("The query has no known operation.")}
+}
+
+// hasCallEffect reports whether a call with id has succeeded, whatever its content, or may be among too many records to read.
+func (v *view) hasCallEffect(id [16]byte) bool {
+	state, recordCount := v.getState(), 0
+	for _, generation := range state.Calls.ListGenerations() {
+		for _, value := range v.scan(v.makeCallPrefix(generation, object.CallKey{ID: id}), nil) {
+			var row callRow
+			if recordCount++; recordCount > maxRenewedRecordCount || v.decode(value, &row) && row.Result.Error == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // newVersionResult describes row, which is what id names and may be nil.

@@ -91,7 +91,10 @@ func TestRetryWithARevokedKeyGetsNoFinalRefusal(t *testing.T) {
 		call.requireAttempt(1, http.StatusOK)
 		requireAdminCall(t, f.GetMachine(0), adminapi.RevokeKey, adminapi.RevokeRequest{AccessKey: call.request.Key.AccessKey})
 		require.Contains(t, string(call.requireAttempt(2, http.StatusServiceUnavailable).Body), "InvalidAccessKeyId")
-		call.requireAttempt(1, http.StatusForbidden)
+		require.Contains(t, string(call.requireAttempt(1, http.StatusServiceUnavailable).Body), "has taken effect")
+		next := f.newCall(http.MethodPut, "/bucket/key", "content")
+		next.request.Key = call.request.Key
+		next.requireAttempt(1, http.StatusForbidden)
 	})
 }
 

@@ -42,6 +42,8 @@ type Query struct {
 	Hidden            *HiddenQuery `cbor:"223,keyasint,omitzero" since:"5"`
 	// Transfer asks for the longest pending attempt of Key with that ID, in QueryResult.Transfer.
 	Transfer *TransferID `cbor:"224,keyasint,omitzero" since:"5"`
+	// CallID asks whether a call with that CallKey.ID has taken effect, in QueryResult.HasCallEffect.
+	CallID *[16]byte `cbor:"115,keyasint,omitzero" since:"5"`
 }
 
 // GetQuery reads a version and the first extents of the selected bytes. The result has Version, Offset, Length,
@@ -232,6 +234,8 @@ type QueryResult struct {
 	CompleteTime      CompleteTime       `cbor:"222,keyasint,omitzero"`
 	HiddenBuckets     []cluster.BucketID `cbor:"223,keyasint,omitempty"`
 	Transfer          *Transfer          `cbor:"224,keyasint,omitzero"`
+	// HasCallEffect answers only a query of cluster.Version5, so it needs no since tag.
+	HasCallEffect bool `cbor:"115,keyasint,omitempty"`
 }
 
 // FindNewestVersioning returns the mode of the highest revision among those of states that have one. A state may be nil.

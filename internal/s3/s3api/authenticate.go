@@ -80,6 +80,7 @@ func (r *request) verifyAccessKey(id, sessionToken string, verifySignature func(
 	if sessionToken != "" {
 		return r.verifySession(id, sessionToken, verifySignature)
 	}
+	r.claimedKeyID = id
 	for index := range r.server.rootKeys {
 		if key := &r.server.rootKeys[index]; key.ID == id {
 			if err = verifySignature(key.Secret); err == nil {

@@ -71,7 +71,7 @@ func (r *request) newCall() *object.Call {
 // its credentials between them. It is empty for a POST form until its fields have been read.
 func (r *request) getCallerID() string {
 	if r.accessKey == nil {
-		return ""
+		return r.claimedKeyID
 	}
 	if r.session != nil {
 		return r.accessKey.ID + "/" + r.session.Subject
@@ -146,6 +146,7 @@ func (r *request) refuseAttempt(failure *object.Error) *object.Error {
 	if r.isMutation() && r.getAttemptNumber() > 1 {
 		return object.ErrServiceUnavailable.WithMessage("The outcome of an earlier attempt is unknown, and this one is refused: %v", failure)
 	}
+	r.isAttemptRefused.Store(true)
 	return failure
 }
 

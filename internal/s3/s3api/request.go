@@ -56,6 +56,10 @@ type request struct {
 	// accessKey is nil for an anonymous caller. It is the parent of session, unless that is nil.
 	accessKey *cluster.AccessKey
 	session   *token.Session
+	// claimedKeyID is the key that a signature without a session names. The request fails unless it becomes accessKey.
+	claimedKeyID string
+	// isAttemptRefused means that refuseAttempt has returned its failure as it is.
+	isAttemptRefused atomic.Bool
 	// keyPolicy and sessionPolicy are the parsed policies of those two.
 	keyPolicy, sessionPolicy *policy.Document
 	// formFields is nil unless the request is a POST form.
@@ -109,6 +113,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	isTruncated := err != nil && r.isHeaderWritten
 	if err != nil {
 		converted, isExpected := r.convertError(err)
+		converted = r.convertRefusalOfCopy(converted, err)
 		code = converted.Code
 		r.logFailure(err, converted, isExpected && (!isTruncated || converted.Is(errClientDisconnected)))
 		if !isTruncated {
