@@ -64,9 +64,9 @@ func TestLimitsRefuseBeforeTheBody(test *testing.T) {
 		{"EntityTooLarge", "PUT", "/key", 5<<30 + 1, 0},
 		{"EntityTooLarge", "PUT", "/key" + uploadQuery + "&partNumber=1", 5<<30 + 1, 0},
 		{"InvalidArgument", "PUT", "/key" + uploadQuery + "&partNumber=10001", 1, 0},
-		{"EntityTooLarge", "POST", "/key" + uploadQuery, 4<<20 + 1, 0},
-		{"EntityTooLarge", "POST", "?delete", 4<<20 + 1, 0},
-		{"EntityTooLarge", "PUT", "?lifecycle", 256<<10 + 1, 0},
+		{"EntityTooLarge", "POST", "/key" + uploadQuery, 8<<20 + 1, 0},
+		{"EntityTooLarge", "POST", "?delete", 8<<20 + 1, 0},
+		{"EntityTooLarge", "PUT", "?lifecycle", 2<<20 + 1, 0},
 		{"EntityTooLarge", "PUT", "?cors", 64<<10 + 1, 0},
 	} {
 		header := http.Header{"Expect": {"100-continue"}}
