@@ -83,7 +83,7 @@ func (t *transaction) renewCall(key object.CallKey) (expiryGeneration uint64) {
 // addCopyDigests adds to result what the retry of a copy cannot compute again, because its source may have changed.
 func (t *transaction) addCopyDigests(result *object.Result, etag string, checksum object.Checksum) *object.Result {
 	if call := t.command.Call; call != nil && call.Key.Content == 0 && t.state.Version >= cluster.Version2 {
-		result.ETag, result.Checksum = etag, checksum
+		result.ETag, result.Checksum, result.SourceVersionID = etag, checksum, t.command.SourceVersionID
 	}
 	return result
 }

@@ -65,6 +65,8 @@ type Command struct {
 	clientUnixMilli int64
 	// Call is nil unless the client identified its call.
 	Call *Call `cbor:"60,keyasint,omitzero"`
+	// SourceVersionID, in a copy from a versioned bucket, is remembered with the result of Call.
+	SourceVersionID VersionID `cbor:"116,keyasint,omitempty" since:"5"`
 	// Origin is set only in a bucket with notifications.
 	Origin *Origin `cbor:"215,keyasint,omitzero" since:"5"`
 	// Term is cluster.Bucket.Term, for a shard that has lost or never received its SyncBucket.

@@ -28,6 +28,8 @@ type Result struct {
 	// IsEquivalent adds to IsFromOtherAttempt that the command, as a new call, would have changed nothing and got this result.
 	// It is set only for a call with a shared ID.
 	IsEquivalent bool `cbor:"110,keyasint,omitempty" since:"4"`
+	// SourceVersionID is that of the Command which had this result.
+	SourceVersionID VersionID `cbor:"116,keyasint,omitempty" since:"5"`
 	// IsEncrypted is that of the version which a CompleteUpload has made.
 	IsEncrypted bool `cbor:"231,keyasint,omitempty" since:"5"`
 	// Undeleted answers only a command of cluster.Version5, so it needs no since tag.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -112,6 +113,14 @@ func (s *copySource) checkResult(result *object.QueryResult) error {
 	return nil
 }
 
+// setSourceVersion names the version that the request copies, unless its bucket never had versioning.
+func (r *request) setSourceVersion(source *copySource, version *object.Version) {
+	if text := formatVersionID(source.bucket, version); text != "" {
+		r.sourceVersionID = version.GetVersionID()
+		r.setHeader(sourceVersionIDHeader, text)
+	}
+}
+
 // streamCopy pipes the selected bytes of one version of source into store, which runs on another goroutine
 // and selects the checksum algorithm of payload. If the response starts before the commit, prepareHeader runs first,
 // and returns before payload ends.
@@ -131,7 +140,7 @@ func (r *request) streamCopy(
 		case result.Length > maxUploadBytes:
 			return nil, errSourceTooLarge
 		}
-		r.setHeader(sourceVersionIDHeader, formatVersionID(source.bucket, result.Version))
+		r.setSourceVersion(source, result.Version)
 		stopKeepAlive = r.startKeepAlive(func() bool {
 			err := prepareHeader()
 			if err != nil {
@@ -218,8 +227,10 @@ func (r *request) runCopy(commitCopy func() (*object.Result, error)) (*object.Re
 	// A call with a shared ID must read its source, because only an equal copy may get the first result.
 	if call := r.newCall(); call != nil && !call.MayShareID() && !r.isFirstAttempt() {
 		// This saves copying the data again, and precedes the version ID that a slow copy announces.
-		if first, err := r.runCommand(&object.Command{RenewCall: &object.RenewCall{}}); err != nil || first.IsFromOtherAttempt {
-			return first, err
+		if first, err := r.runCommand(&object.Command{RenewCall: &object.RenewCall{}}); err != nil {
+			return nil, err
+		} else if first.IsFromOtherAttempt {
+			return first, r.describeEarlierCopy(first)
 		}
 	}
 	result, err := commitCopy()
@@ -228,11 +239,30 @@ func (r *request) runCopy(commitCopy func() (*object.Result, error)) (*object.Re
 		result, err = r.failCall(err)
 	}
 	if err == nil && result.IsFromOtherAttempt {
-		// These describe the source that this attempt has read.
-		r.responseHeader.Del(sourceVersionIDHeader)
-		r.responseHeader.Del("X-Amz-Expiration")
+		err = r.describeEarlierCopy(result)
 	}
 	return result, err
+}
+
+// describeEarlierCopy sets the headers of another attempt's result, in place of those for the source that this one has read.
+func (r *request) describeEarlierCopy(result *object.Result) error {
+	r.responseHeader.Del(sourceVersionIDHeader)
+	r.responseHeader.Del("X-Amz-Expiration")
+	r.setHeader(sourceVersionIDHeader, result.SourceVersionID.String())
+	if r.route.selector != "" || len(r.bucket.LifecycleRules) == 0 {
+		return nil
+	}
+	copied, err := r.server.backend.Query(r.ctx, r.bucket, &object.Query{
+		Bucket: r.bucket.ID, Caller: r.caller, Key: r.key, Get: &object.GetQuery{VersionID: result.VersionID, IsHead: true},
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("An earlier attempt has taken effect, and its version cannot be read."), err)
+	}
+	// A copy that has been replaced has no expiry.
+	if copied.Error == nil && copied.Version.ETag == result.ETag && copied.Version.GetCommitUnixMilli() == result.ModifiedUnixMilli {
+		r.setExpirationHeader(copied.Version)
+	}
+	return nil
 }
 
 // addDigests returns result with the ETag and checksum of this attempt's data, unless the shard has remembered them.
@@ -329,7 +359,7 @@ func (r *request) copyStoredContent(c *objectCopy, put *object.Put) (*object.Res
 	}
 	put.ETag, put.Checksum = version.ETag, version.Checksum
 	c.setAttributes(r, put, version)
-	r.setHeader(sourceVersionIDHeader, formatVersionID(c.source.bucket, version))
+	r.setSourceVersion(c.source, version)
 
 	parent := r.ctx
 	ctx, cancel := context.WithCancelCause(parent)

@@ -48,3 +48,18 @@ func TestCopyOfACommittedAttemptGetsNoFinalRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedCopyHasTheHeadersOfTheFirst(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos?versioning", enabledVersioning)
+	f.requireSuccess("PUT", "/photos?lifecycle",
+		"<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
+	sourceID := f.requireSuccess("PUT", "/photos/source", "first").header.Get(versionIDHeader)
+	for _, attempt := range []string{"attempt=1", "attempt=1", "attempt=2"} {
+		header := f.requireSuccess("PUT", "/photos/copy", "", copySourceHeader, "photos/source",
+			"Amz-Sdk-Invocation-Id", "1", "Amz-Sdk-Request", attempt, "User-Agent", uniqueIDAgent).header
+		require.Equal(t, sourceID, header.Get(sourceVersionIDHeader))
+		require.Contains(t, header, "X-Amz-Expiration")
+		f.requireSuccess("PUT", "/photos/source", "second")
+	}
+}

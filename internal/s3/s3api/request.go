@@ -77,6 +77,8 @@ type request struct {
 	bucket *cluster.Bucket
 	// proposedBucket, unless nil, is the latest record that Reauthorize has accepted. A command has committed under it.
 	proposedBucket atomic.Pointer[cluster.Bucket]
+	// sourceVersionID is the value of sourceVersionIDHeader, or zero.
+	sourceVersionID object.VersionID
 	// hasFailedSync means that the control group did not answer the latest syncMap.
 	hasFailedSync bool
 	// pastRetentionUnixMilli is passed on as object.Command.PastRetentionUnixMilli.

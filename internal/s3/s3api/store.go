@@ -155,6 +155,10 @@ func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) e
 func (r *request) prepareCommand(command *object.Command) {
 	command.Key, command.Call, command.Caller = r.key, r.newCall(), r.caller
 	command.PastRetentionUnixMilli = r.pastRetentionUnixMilli
+	// Calls that share an ID can share a result although they have read different versions.
+	if r.sourceVersionID != 0 && !command.Call.MayShareID() && r.hasClusterVersion(cluster.Version5) {
+		command.SourceVersionID = r.sourceVersionID
+	}
 	command.SetAuthorizer(r)
 	if r.getHeader("Authorization") != "" {
 		command.SetClientTime(r.signedTime)
