@@ -356,6 +356,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### S3 requests
 
+- [Valid requests were refused or misread](bug-valid-requests-are-refused-or-misread.md)
+- [An idle multipart upload lost its acknowledged parts](bug-idle-upload-loses-its-parts.md)
 - [A malformed If-None-Match let a write through](bug-malformed-condition-overwrites.md)
 - [A gateway decided from a read, and committed the decision later](bug-decision-precedes-the-commit.md)
 - [Two accepted inputs have no lasting effect](bug-accepted-acl-and-checksum.md)

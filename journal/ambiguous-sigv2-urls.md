@@ -23,8 +23,9 @@ The root key has no such option. The refusal does not wait for cluster version 4
 
 Object lock can be enabled while an upload's body arrives, so that check is repeated before the commit.
 
-An `&` in one override can still add a second override, which changes only the headers of the holder's own download. Refusing two overrides would break
-the usual pair of a type and a file name.
+An `&` in one override can add a second one. That seemed to change only the holder's own download, but an audit noted that the holder can pass the URL on, with a type under which an upload runs scripts.
+Refusing any two overrides would break the usual pair of a type and a file name. So only such a type is refused, beside an override that sorts before it, unless the response is an attachment.
+A harmless added override, and the legal-hold URL of a key with the option, have the same signature as an honest request, so no fix can refuse only them.
 
 ## Tests
 

@@ -39,6 +39,8 @@ ACL `private`, it would exclude every copy that s3cmd makes from a later policy.
 
 A key without `--publish` that sends `public-read` to a public bucket now gets 403. Accepting it without storing it was the second bug.
 Under a policy or the converted grant, `s3cmd put --acl-private` still stores a public object, as it does under a policy on AWS.
+No fix is possible for the converted grant either. s3cmd 2.3 tests only whether its option is public, so `put` and `put --acl-private` send the same request.
+Ending the grant for new uploads would hide those of every application that relies on it.
 
 ## Tests
 

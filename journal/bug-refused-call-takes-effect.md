@@ -18,11 +18,17 @@ with the cause in the message. The client's next call gets the 403.
 An independent test then found a final 403 for the retry of a `public-read` PUT whose bucket had become private. Refusals that depend on a bucket's
 ACL, lifecycle rules or object lock now follow the same rule.
 
-## What remains
+## A copy of attempt 1
 
-A proxy's replay of attempt 1 looks like any first request. If its key has ended or such a setting has changed since the first copy, it gets 403 although that copy may have committed.
-The only alternative is never to answer 403 behind a proxy.
+A proxy's replay looks like any first request, so it got 403 after its key or such a setting had changed, although the first copy had committed.
+The only alternative seemed to be never to answer 403 behind a proxy. A review proposed to keep a revoked key's secret for an hour, to let it read its calls' records.
+
+No secret is needed to choose between two refusals. From cluster version 5, the gateway derives the call's ID from the refused request and asks the key's shard whether that call has succeeded.
+If so, or without an answer, the client gets 503. The request writes nothing, and must contain the call's random ID to learn anything. Each refused write with an ID costs one query.
+
+Three kinds keep the refusal that AWS gives too. The subject of an ended session, a part of the call's ID, is sealed in its token. The records of a DeleteObjects are in the shards of all its keys,
+which an unauthenticated request must not make a node query. The control group has no query for the records of bucket calls.
 
 ## Tests
 
-`TestNoAttemptTakesEffectAfterNoSuchBucket`, `TestRetryGetsNoFinalRefusalByAChangedBucketSetting` and `TestRetryWithARevokedKeyGetsNoFinalRefusal`.
+`TestNoAttemptTakesEffectAfterNoSuchBucket`, `TestRetryGetsNoFinalRefusalByAChangedBucketSetting`, `TestRetryWithARevokedKeyGetsNoFinalRefusal` and `s3api.TestCopyOfACommittedAttemptGetsNoFinalRefusal`.
