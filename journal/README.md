@@ -323,6 +323,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A copy or metadata update published a private object](bug-copy-publishes-private-object.md)
 - [Copying a public object revealed its tags](bug-copy-reveals-tags.md)
 - [A revoked or expired key still wrote and deleted](bug-ended-key-still-writes.md)
+- [One fast clock ended URLs and keys early](bug-fast-clock-ends-signatures-early.md)
 - [A revoked key still changed a bucket](bug-revoked-key-changes-a-bucket.md)
 - [A leader that had missed a revocation accepted the key](bug-stale-leader-accepts-a-revoked-key.md)
 - [A bucket's first public upload needs the control group](bug-first-public-upload-needs-the-control-group.md)

@@ -15,6 +15,7 @@ func listGuards() []guard {
 		listCallGuards(),
 		listClockGuards(),
 		listCodingGuards(),
+		listControlGuards(),
 		listSplitGuards(),
 		listDiskGuards(),
 		listElectionGuards(),

@@ -34,7 +34,7 @@ func (r *request) authenticate() error {
 	}
 	if err == nil {
 		err = r.verifyAccessKey(authorization.AccessKeyID, r.getSessionToken(), func(secret string) error {
-			return r.server.verifier.Verify(r.http, r.query, &authorization, secret, r.startTime)
+			return r.verifySigV4(&authorization, secret)
 		})
 		if r.authorization = authorization; !authorization.IsPresigned {
 			r.signedTime = authorization.GetSignedTime()
@@ -60,8 +60,23 @@ func (r *request) correctStartTime() error {
 		// SDKs sign by this header once they have noticed a skew.
 		r.setHeader("Date", now.Latest.UTC().Format(http.TimeFormat))
 	}
-	r.startTime = now.Latest
+	r.earliestStartTime, r.startTime = now.Earliest, now.Latest
 	return nil
+}
+
+// checkAtStartTime returns the result of check for r.startTime. Its refusal reaches the client as 503 if the true time may be one that check accepts.
+func (r *request) checkAtStartTime(check func(now time.Time) error) error {
+	err := check(r.startTime)
+	if err != nil && r.earliestStartTime.Before(r.startTime) && check(r.earliestStartTime) == nil {
+		r.isTimeAmbiguous.Store(true)
+	}
+	return err
+}
+
+func (r *request) verifySigV4(authorization *sigv4.Authorization, secret string) error {
+	return r.checkAtStartTime(func(now time.Time) error {
+		return r.server.verifier.Verify(r.http, r.query, authorization, secret, now)
+	})
 }
 
 // waitForTime returns the result of Config.WaitForTime, or the time of Config.Clock if that is nil.
@@ -71,7 +86,9 @@ func (r *request) waitForTime(ctx context.Context) (cluster.TimeInterval, error)
 		return cluster.TimeInterval{Earliest: now, Latest: now}, nil
 	}
 	now, err := r.server.waitForTime(ctx)
-	r.isTimeAmbiguous = r.isTimeAmbiguous || now.IsAmbiguous()
+	if now.IsAmbiguous() {
+		r.isTimeAmbiguous.Store(true)
+	}
 	return now, err
 }
 
@@ -103,8 +120,8 @@ func (r *request) verifyAccessKey(id, sessionToken string, verifySignature func(
 
 // acceptAccessKey replaces all of the request's principal, because a form can have a second signature.
 func (r *request) acceptAccessKey(key *cluster.AccessKey, caller object.Caller, session *token.Session) error {
-	if key.ExpiresUnixMilli != 0 && r.startTime.UnixMilli() >= key.ExpiresUnixMilli {
-		return object.ErrInvalidAccessKeyID
+	if refusal := (object.Caller{ExpiresUnixMilli: key.ExpiresUnixMilli}).Check(nil, cluster.TimeInterval{Earliest: r.earliestStartTime, Latest: r.startTime}); refusal != nil {
+		return refusal
 	}
 	r.accessKey, r.caller, r.session = key, caller, session
 	r.keyPolicy, r.sessionPolicy = r.server.policies.GetIdentityPolicy(key.Policy), r.server.policies.GetIdentityPolicy(getOrZero(session).Policy)

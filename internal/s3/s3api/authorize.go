@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
@@ -32,7 +33,16 @@ func (r *request) authorizePrincipal(principal policy.Principal, action policy.A
 			principal.Request.Arguments = r.formFields
 		}
 	}
-	return policy.Authorize(principal, action, resource)
+	decision := policy.Authorize(principal, action, resource)
+	if principal.Request != nil && r.startTime.Sub(r.earliestStartTime) > time.Second {
+		// A condition on the date neither ends nor begins a right by the later clock alone.
+		principal.Request.Time = r.earliestStartTime
+		if earlier := policy.Authorize(principal, action, resource); earlier != decision {
+			r.isTimeAmbiguous.Store(true)
+			return min(decision, earlier)
+		}
+	}
+	return decision
 }
 
 // newResource returns an object key or listing prefix in the request's bucket.

@@ -64,9 +64,9 @@ type errorDocument struct {
 // convertError returns the error that the client sees. isExpected is false if err has no S3 code of its own.
 func (r *request) convertError(err error) (converted *object.Error, isExpected bool) {
 	converted, isExpected = r.classifyError(err)
-	if r.isTimeAmbiguous && (converted.HTTPStatus == http.StatusForbidden || converted.Is(errExpiredToken)) {
+	if r.isTimeAmbiguous.Load() && (converted.HTTPStatus == http.StatusForbidden || converted.Is(errExpiredToken)) {
 		// A signature, a form or a key may have expired only by the wrong clock.
-		converted = object.ErrServiceUnavailable.WithMessage("The clocks of the nodes differ by over a minute, and none has a majority.")
+		converted = object.ErrExpiryUnknown
 	}
 	return r.convertRefusalOfRetry(converted), isExpected
 }

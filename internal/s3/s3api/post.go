@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
@@ -203,7 +204,7 @@ func (r *request) authorizeForm(fields http.Header) (*postPolicy, error) {
 	if err != nil {
 		return nil, err
 	}
-	return formPolicy, formPolicy.checkFields(fields, r.startTime)
+	return formPolicy, r.checkAtStartTime(func(now time.Time) error { return formPolicy.checkFields(fields, now) })
 }
 
 // parseFormAttributes treats the fields as the headers of a PutObject. It removes the signature fields.

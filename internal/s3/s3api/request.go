@@ -39,8 +39,10 @@ type request struct {
 	isProxied bool
 	// signedTime is the time in a header signature, and otherwise startTime.
 	signedTime time.Time
-	// isTimeAmbiguous means that startTime may be far ahead of the true time.
-	isTimeAmbiguous bool
+	// earliestStartTime and startTime enclose the true time of the request's start.
+	earliestStartTime time.Time
+	// isTimeAmbiguous means that a refusal may result from a startTime that is ahead of the true time.
+	isTimeAmbiguous atomic.Bool
 	// documentMD5 is the digest of an XML body, once it has been read.
 	documentMD5 [md5.Size]byte
 	// reservedBytes is the request's part of Server.documentMemory.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
@@ -44,7 +45,12 @@ func (r *request) verifySession(id, tokenText string, verifySignature func(secre
 	if err != nil {
 		return err
 	}
-	session, secret, err := parsed.Open(parent, id, r.startTime.UnixMilli())
+	var session token.Session
+	var secret string
+	err = r.checkAtStartTime(func(now time.Time) (err error) {
+		session, secret, err = parsed.Open(parent, id, now.UnixMilli())
+		return err
+	})
 	if errors.Is(err, token.ErrExpired) {
 		return errExpiredToken
 	} else if err != nil {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
@@ -162,8 +163,13 @@ func (r *request) parseSigV2Header() (accessKeyID, signature, date string, err e
 	if err != nil || signedTime.Unix() < 0 {
 		return "", "", "", sigv4.ErrInvalidDate
 	}
-	if r.startTime.Sub(signedTime).Abs() > sigv4.MaxClockSkew {
-		return "", "", "", sigv4.ErrTimeSkewed
+	if err := r.checkAtStartTime(func(now time.Time) error {
+		if now.Sub(signedTime).Abs() > sigv4.MaxClockSkew {
+			return sigv4.ErrTimeSkewed
+		}
+		return nil
+	}); err != nil {
+		return "", "", "", err
 	}
 	r.signedTime = signedTime
 	return accessKeyID, signature, date, nil
@@ -175,8 +181,13 @@ func (r *request) parseSigV2Query() (accessKeyID, signature, date string, err er
 	if err != nil || r.getHeader("Authorization") != "" {
 		return "", "", "", fmt.Errorf("%w: a SigV2 URL needs a numeric Expires and no Authorization header", sigv4.ErrMalformed)
 	}
-	if r.startTime.Unix() > expiry {
-		return "", "", "", sigv4.ErrExpired
+	if err := r.checkAtStartTime(func(now time.Time) error {
+		if now.Unix() > expiry {
+			return sigv4.ErrExpired
+		}
+		return nil
+	}); err != nil {
+		return "", "", "", err
 	}
 	// The signature decides whether a header that differs from the parameter is allowed.
 	err = r.hoistAbsentHeaders("content-type", "content-md5", "Content-Type", "Content-MD5")

@@ -143,7 +143,7 @@ func (r *request) authenticateSTS(body []byte) error {
 		return err
 	}
 	return r.verifyAccessKey(authorization.AccessKeyID, r.getSessionToken(), func(secret string) error {
-		return r.server.verifier.Verify(r.http, r.query, &authorization, secret, r.startTime)
+		return r.verifySigV4(&authorization, secret)
 	})
 }
 
@@ -177,9 +177,15 @@ func assumeRoleWithWebIdentity(r *request, parameters url.Values) (any, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	subject, err := r.server.identities.Verify(r.ctx, parent.WebIdentity, parameters.Get("WebIdentityToken"), r.startTime)
+	verifyIdentity := func(now time.Time) (string, error) {
+		return r.server.identities.Verify(r.ctx, parent.WebIdentity, parameters.Get("WebIdentityToken"), now)
+	}
+	subject, err := verifyIdentity(r.startTime)
 	switch {
 	case errors.Is(err, webidentity.ErrExpired):
+		if _, err := verifyIdentity(r.earliestStartTime); err == nil {
+			return nil, object.ErrExpiryUnknown
+		}
 		return nil, errExpiredIdentity
 	case errors.Is(err, webidentity.ErrUnavailable):
 		// The cause is for the operator, since it can quote an internal server.
@@ -218,7 +224,9 @@ func (r *request) issueSession(parent *cluster.AccessKey, session token.Session,
 		session.Policy = compact
 	}
 	credentials, err := token.Issue(parent, session, r.startTime.UnixMilli())
-	if errors.Is(err, token.ErrExpired) {
+	if errors.Is(err, token.ErrExpired) && r.earliestStartTime.UnixMilli() < parent.ExpiresUnixMilli {
+		return nil, object.ErrExpiryUnknown
+	} else if errors.Is(err, token.ErrExpired) {
 		return nil, object.ErrInvalidAccessKeyID
 	} else if err != nil {
 		return nil, errValidation.WithMessage("%s", err)
