@@ -100,7 +100,6 @@ func (a *Agent) Start(services Services) {
 		Report: a.reportLiveness, OnReplaced: a.inviteSuccessor,
 	})
 	a.registerHandlers()
-	formerMapMethod.Handle(services.Endpoint, a.handleFormerMap)
 	a.goroutines.Go(a.runSyncs)
 	a.goroutines.Go(a.runSettlements)
 	a.goroutines.Go(func() {

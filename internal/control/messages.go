@@ -33,6 +33,7 @@ func (a *Agent) registerHandlers() {
 	}
 	inviteMethod.Handle(endpoint, a.handleInvitation)
 	inspectMethod.Handle(endpoint, a.handleInspect)
+	formerMapMethod.Handle(endpoint, a.handleFormerMap)
 	voteMethod.Handle(endpoint, a.handleVote)
 	installMethod.Handle(endpoint, func(ctx context.Context, _ cluster.NodeID, first *delta) (*peer.Empty, error) {
 		return &peer.Empty{}, a.install(ctx, first)

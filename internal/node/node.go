@@ -166,6 +166,7 @@ func (n *Node) makeMetadataConfig(directoryName string) metastore.Config {
 		Directory:  n.getDataPath(directoryName), MemoryBytes: n.getMemoryShare(metadataMemoryPercent),
 		MaxMemtableBytes: n.Space.GetMaxMemtableBytes(), Logger: n.config.Logger, OnFatalError: n.environment.OnFatalError,
 		ExitProcess: n.environment.ExitProcess,
+		DelayRetry:  n.environment.DelayRetry,
 	}
 }
 

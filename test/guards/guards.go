@@ -112,7 +112,7 @@ func listElectionGuards() []guard {
 			"internal/multiraft/survey.go", "case !s.answers[node].IsRolledBack:", "default:",
 			namePackageTest("multiraft", "TestAnswerOfARolledBackVoterDoesNotCountAmongFive")},
 		{"I6", "a lost write-ahead log is corruption",
-			"internal/storage/metastore/store.go", "backoffFileSystem{logs}", "backoffFileSystem{config.FileSystem}",
+			"internal/storage/metastore/store.go", "backoffFileSystem{logs,", "backoffFileSystem{config.FileSystem,",
 			namePackageTest("storage/metastore", "TestLostLogBeforeANewerOneIsCorruption")},
 		{"I6", "no vote for a log behind the best answer",
 			checkPath, "!g.check.state.IsRolledBack() && last.Compare(g.check.answers.best) >= 0", "!g.check.state.IsRolledBack()",

@@ -6,10 +6,11 @@ import (
 	"io/fs"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kavrel/kavrel/internal/base/async"
 )
 
 // corruptionFlagName names the file that keeps a database from opening again after a read found it corrupt.
@@ -34,9 +35,9 @@ func (s *Store) ReportCorruption(cause error) {
 }
 
 // handleCorruptBlock runs inside the failed read, which then returns its error.
-func (s *Store) handleCorruptBlock(info pebble.DataCorruptionInfo) {
+func (s *Store) handleCorruptBlock(info pebble.DataCorruptionInfo, delayer async.Delayer) {
 	if s.IsCorrupt() {
-		time.Sleep(retryDelay)
+		delayer.Delay(retryDelay)
 	} else {
 		s.ReportCorruption(fmt.Errorf("%s: %w", info.Path, info.Details))
 	}

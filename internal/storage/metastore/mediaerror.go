@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kavrel/kavrel/internal/base/async"
 )
 
 // A read must fail mediaRetryCount more times, at intervals of mediaRetryDelay, before its file counts as damaged.
@@ -24,12 +26,13 @@ const (
 type mediaErrorFileSystem struct {
 	vfs.FS
 	directory string
+	delayer   async.Delayer
 	// damagedPaths has the files with a confirmed error, whose later errors are confirmed without a delay.
 	damagedPaths sync.Map
 }
 
 func withMediaErrorCheck(config Config) Config {
-	config.FileSystem = &mediaErrorFileSystem{FS: config.FileSystem, directory: config.Directory}
+	config.FileSystem = &mediaErrorFileSystem{FS: config.FileSystem, directory: config.Directory, delayer: config.DelayRetry}
 	return config
 }
 
@@ -59,7 +62,7 @@ func (f *mediaErrorFileSystem) confirmError(path string, err error, operation fu
 			return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 		}
 		if !isDamaged {
-			time.Sleep(mediaRetryDelay)
+			f.delayer.Delay(mediaRetryDelay)
 		}
 		err = operation()
 	}

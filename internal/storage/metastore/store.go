@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	OnFatalError func(error)
 	// ExitProcess, unless nil, is called when a corrupt database may block Open or Close. It has the contract of GuardLogSyncs.
 	ExitProcess func(error)
+	// DelayRetry separates the attempts of a failed file operation, during which Pebble may hold a mutex. Nil sleeps.
+	DelayRetry async.Delayer
 
 	// isLinkedCopy opens a database that still has damaged tables, and starts no background job that would read them.
 	isLinkedCopy bool
@@ -120,14 +123,14 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
-	options.FS = guardedFileSystem{backoffFileSystem{logs}}
+	options.FS = guardedFileSystem{&backoffFileSystem{logs, config.DelayRetry}}
 	store := &Store{
 		Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)},
 		excisionLock: make(chan struct{}, 1), eraseLock: make(chan struct{}, 1),
 	}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		if !isSalvage {
-			store.handleCorruptBlock(info)
+			store.handleCorruptBlock(info, config.DelayRetry)
 		}
 	}}
 	options.EventListener.CompactionBegin, options.EventListener.CompactionEnd = store.compactions.recordStart, store.compactions.recordEnd
