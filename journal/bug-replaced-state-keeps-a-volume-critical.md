@@ -29,3 +29,6 @@ and the excision waits up to 5 s until none that may read the group is open.
 **Cost and limit.** The replica pauses for up to 5 s. If such a snapshot is open for longer, the old rows wait for a compaction as before. A table that is shared with other keys stays until one too.
 
 **Tests.** `TestSnapshotFreesTheStateThatItReplacesOnACriticalVolume`, `metastore.TestReplacedRowsAreFreedWithoutACompaction` and `metastore.TestOpenSnapshotKeepsReplacedRows`.
+
+**The scenario's space.** It left 4 MiB, and the restart then deleted a recycled log of 580 KiB, without which the snapshot does not fit. Since logs are no longer recycled, the scenario
+leaves that sum itself. It passed 24 of 24 runs, and failed 6 of 6 without the excision.

@@ -250,7 +250,7 @@ func TestFollowerWithACriticalMetadataVolumeCatchesUpAfterDeletions(t *testing.T
 
 // The volume has space for the snapshot, but not for the second copy that a compaction would write.
 func TestSnapshotFreesTheStateThatItReplacesOnACriticalVolume(t *testing.T) {
-	const objectCount, keptCount, usableBytes = 3000, 600, 4 << 20
+	const objectCount, keptCount, usableBytes = 3000, 600, 4676 << 10
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, full, _ := f.getShardMachines()
 		for index := range objectCount {
