@@ -165,6 +165,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A slow leader stayed if only one follower had compared it](bug-one-follower-compares-a-slow-leader.md)
 - [No command recovered a cluster whose nodes had all quarantined their metadata](bug-no-recovery-after-all-nodes-quarantine.md)
 - [Two concurrent recoveries recreated one shard twice](bug-concurrent-recoveries-recreate-a-shard-twice.md)
+- [`wait-healed --moves` returned before the moves to a new node](bug-wait-healed-misses-moves-to-a-new-node.md)
 - [A restored majority assigned a child's ID again](bug-restored-majority-assigns-a-child-id-again.md)
 - [A schedule stalled while a metadata read was repeated](bug-simulation-stalls-in-a-media-retry.md)
 

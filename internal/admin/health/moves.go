@@ -1,6 +1,7 @@
 package health
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -32,13 +33,27 @@ func (o *Observation) summarizeMoves(groups []*Group, isHealed bool) (summary ad
 	}
 	// The control leader starts further moves after those in progress, and not soon after a rebuild.
 	if isHealed && summary.IsIdle() {
-		for _, move := range placement.Plan(o.Map, o.getPlanOptions()) {
+		for _, move := range placement.Plan(o.addReportedCapacities(), o.getPlanOptions()) {
 			if move.Reason != cluster.MoveNone {
 				summary.WaitingCount++
 			}
 		}
 	}
 	return summary
+}
+
+// addReportedCapacities returns the map with the capacities that the control leader has yet to record.
+// Until it has, it plans no move to a new node.
+func (o *Observation) addReportedCapacities() *cluster.Map {
+	m := *o.Map
+	m.Nodes = maps.Clone(m.Nodes)
+	for id, report := range o.Reports {
+		if record := m.Nodes[id]; record != nil && report.Usage != nil && report.Usage.IsCapacityOutdated(record) {
+			m.Nodes[id] = new(*record)
+			m.Nodes[id].CapacityBytes = report.Usage.CapacityBytes
+		}
+	}
+	return &m
 }
 
 // getPlanOptions gives placement.Plan the reports that the control leader gives it.
