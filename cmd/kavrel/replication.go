@@ -95,7 +95,9 @@ func printReplication(t *terminal, status *adminapi.Replication) {
 	if status.FailedCount > 0 {
 		t.printLine("Failed   %s versions, which are retried", formatCount(status.FailedCount))
 	}
-	if status.Gap != "" {
+	if status.Gap == string(object.GapDestinationRecovery) {
+		t.printLine("Gap      %s, which may have undone deletions; run `kavrel replication verify %s`", status.Gap, status.Bucket)
+	} else if status.Gap != "" {
 		t.printLine("Gap      %s, with %s deletions not sent; run `kavrel replication verify %s`", status.Gap, formatCount(status.DroppedCount), status.Bucket)
 	}
 	if status.Error != "" {
@@ -142,6 +144,9 @@ func (c *replicationWaitCommand) Run(ctx context.Context, t *terminal) error {
 	if status.DroppedCount > 0 {
 		return fmt.Errorf("the remote has every version, but a full queue has lost %s deletions; `kavrel replication verify %s` lists their versions", formatCount(status.DroppedCount), c.Bucket)
 	}
+	if status.Gap == string(object.GapDestinationRecovery) {
+		return fmt.Errorf("the remote has every version, but its recovery may have undone deletions; `kavrel replication verify %s` lists their versions", c.Bucket)
+	}
 	return t.printMessage(status, "%s/%s has every change of %s that preceded this call.", status.Remote, status.RemoteBucket, c.Bucket)
 }
 
@@ -181,12 +186,16 @@ func (c *replicationVerifyCommand) Run(ctx context.Context, t *terminal) error {
 		KeptCount     int                     `json:"kept_changes"`
 		Extra         []adminapi.ExtraVersion `json:"extra"`
 		Kept          []adminapi.ExtraVersion `json:"kept"`
+		KeptSettings  []string                `json:"kept_settings,omitempty"`
 	}{ComparedCount: status.ScannedCount, SentCount: status.DifferentCount, Kept: []adminapi.ExtraVersion{}}
 	extra, err := c.listDifferences(ctx, t, adminapi.ReplicationRequest{Bucket: c.Bucket}, &result.ExtraCount)
 	if err != nil {
 		return err
 	}
-	result.Extra = extra.Versions
+	result.Extra, result.KeptSettings = extra.Versions, extra.KeptSettings
+	for index := 0; index < len(result.KeptSettings) && !t.isJSON; index++ {
+		t.printLine("setting %s", escapeText(result.KeptSettings[index]))
+	}
 	summary := formatCount(result.ExtraCount) + " versions are only at the remote, and stay there"
 	if extra.IsUnsupported {
 		summary = "The remote keeps deleted versions, which are not listed"
@@ -200,6 +209,9 @@ func (c *replicationVerifyCommand) Run(ctx context.Context, t *terminal) error {
 	}
 	if result.KeptCount > 0 {
 		summary += ". The remote keeps its own deletion or change of " + formatCount(result.KeptCount) + " versions"
+	}
+	if len(result.KeptSettings) > 0 {
+		summary += ". The remote keeps its own stricter settings"
 	}
 	return t.printMessage(result, "Compared %s versions, and sent %s that were missing or different. %s.", formatCount(result.ComparedCount), formatCount(result.SentCount), summary)
 }
@@ -217,7 +229,7 @@ func (c *replicationVerifyCommand) listDifferences(ctx context.Context, t *termi
 		} else if len(page.Versions) > 0 {
 			candidates, candidateCount = append(candidates, candidatePage{request, page}), candidateCount+len(page.Versions)
 		}
-		request.Marker, listed.IsUnsupported = page.NextMarker, page.IsUnsupported
+		request.Marker, listed.IsUnsupported, listed.KeptSettings = page.NextMarker, page.IsUnsupported, page.KeptSettings
 		if candidateCount == 0 || candidateCount < maxCandidateCount && request.Marker != "" {
 			continue
 		}

@@ -132,11 +132,11 @@ func (s *Server) WaitReplication(ctx context.Context, request *adminapi.Replicat
 
 // ResyncReplication starts a comparison of all versions, which sends those that differ. It clears a reported gap.
 func (s *Server) ResyncReplication(ctx context.Context, request *adminapi.ReplicationRequest) (*adminapi.Empty, error) {
-	m, bucket, err := s.findReplicatedBucket(ctx, request.Bucket)
+	_, bucket, err := s.findReplicatedBucket(ctx, request.Bucket)
 	if err != nil {
 		return nil, err
 	}
-	return &adminapi.Empty{}, s.config.Feed.StartScan(ctx, m, bucket)
+	return &adminapi.Empty{}, s.config.Feed.StartScan(ctx, bucket)
 }
 
 // ListExtraVersions returns the versions in one page of the destination that the bucket lacks.
@@ -154,6 +154,11 @@ func (s *Server) ListExtraVersions(ctx context.Context, request *adminapi.Replic
 		return nil, newError(http.StatusServiceUnavailable, "compare the listing of the destination: %v", err)
 	}
 	result := &adminapi.ExtraVersions{NextMarker: nextMarker}
+	if nextMarker == "" {
+		if result.KeptSettings, err = s.config.Feed.ListKeptSettings(ctx, m, bucket); err != nil {
+			return nil, newError(http.StatusServiceUnavailable, "compare the settings of the destination: %v", err)
+		}
+	}
 	for _, version := range versions {
 		summary := object.Summary{Sequence: version.Sequence, HasVersionID: version.HasVersionID}
 		result.Versions = append(result.Versions, adminapi.ExtraVersion{Key: version.Key, VersionID: summary.GetVersionID().String()})

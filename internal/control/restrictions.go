@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -71,9 +70,8 @@ func mergeRevocations(m, other *cluster.Map) (effects []string) {
 
 func mergePrivateBuckets(m, other *cluster.Map) (effects []string) {
 	for name, own := range m.Buckets {
-		if theirs := other.Buckets[name]; theirs != nil && theirs.ID == own.ID && grantsMoreAccess(own, theirs) {
-			m.Buckets[name] = new(*own)
-			policy.RevokeGrants(m.Buckets[name])
+		if theirs, merged := other.Buckets[name], *own; theirs != nil && theirs.ID == own.ID && policy.RestrictGrants(&merged, theirs) {
+			m.Buckets[name] = &merged
 			effects = append(effects, fmt.Sprintf("Bucket %q loses its public ACL and the grants of its policy, because the other history grants less.", name))
 		}
 	}
@@ -84,10 +82,10 @@ func mergePrivateBuckets(m, other *cluster.Map) (effects []string) {
 func mergePolicies(m, other *cluster.Map) (effects []string) {
 	for name, own := range m.Buckets {
 		theirs := other.Buckets[name]
-		if theirs == nil || theirs.ID != own.ID || own.PolicyKind == cluster.PrefixPolicy && theirs.PolicyKind == cluster.PrefixPolicy {
+		if theirs == nil || theirs.ID != own.ID {
 			continue
 		}
-		if merged := *own; policy.Intersect(&merged, theirs.Policy) {
+		if merged := *own; policy.RestrictStatements(&merged, theirs) {
 			m.Buckets[name] = &merged
 			effects = append(effects, fmt.Sprintf("The policy of bucket %q gets each Deny of the other history, and loses each Allow which that lacks.", name))
 		}
@@ -101,25 +99,12 @@ func mergeAccessBlocks(m, other *cluster.Map) (effects []string) {
 		if theirs == nil || theirs.ID != own.ID {
 			continue
 		}
-		merged := *own
-		if merged.PublicAccessBlock = own.PublicAccessBlock.Merge(theirs.PublicAccessBlock); theirs.ObjectOwnership == cluster.OwnerEnforced {
-			merged.ObjectOwnership = cluster.OwnerEnforced
-		}
-		if merged.PublicAccessBlock != own.PublicAccessBlock || merged.ObjectOwnership != own.ObjectOwnership {
+		if merged := *own; merged.MergeAccessBlock(theirs) {
 			m.Buckets[name] = &merged
 			effects = append(effects, fmt.Sprintf("Bucket %q gets the public access block and the enforced ownership of the other history.", name))
 		}
 	}
 	return effects
-}
-
-// grantsMoreAccess reports whether the ACL or policy of bucket allows an anonymous request that other does not.
-func grantsMoreAccess(bucket, other *cluster.Bucket) bool {
-	hasCoveringPrefix := func(key string) bool {
-		return slices.ContainsFunc(other.PublicPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
-	}
-	return bucket.IsPublicRead && !other.IsPublicRead || bucket.IsListable() && !other.IsListable() ||
-		slices.ContainsFunc(bucket.PublicPrefixes, func(prefix string) bool { return !other.IsPublicRead && !hasCoveringPrefix(prefix) })
 }
 
 // mergeLifecycleRules disables each rule that other lacks, because objects may have been stored after its removal.
@@ -129,17 +114,10 @@ func mergeLifecycleRules(m, other *cluster.Map) (effects []string) {
 		if theirs == nil || theirs.ID != own.ID {
 			continue
 		}
-		theirRules := map[string]bool{}
-		for _, rule := range theirs.LifecycleRules {
-			theirRules[string(codec.Marshal(&rule))] = true
-		}
 		merged := *own
-		merged.LifecycleRules = slices.Clone(own.LifecycleRules)
-		for index, rule := range own.LifecycleRules {
-			if rule.IsEnabled && !theirRules[string(codec.Marshal(&rule))] {
-				merged.LifecycleRules[index].IsEnabled, m.Buckets[name] = false, &merged
-				effects = append(effects, fmt.Sprintf("Lifecycle rule %q of bucket %q is disabled, because the other history lacks it.", rule.ID, name))
-			}
+		for _, ruleID := range merged.DisableRulesAbsentFrom(theirs) {
+			m.Buckets[name] = &merged
+			effects = append(effects, fmt.Sprintf("Lifecycle rule %q of bucket %q is disabled, because the other history lacks it.", ruleID, name))
 		}
 	}
 	return effects

@@ -63,15 +63,18 @@ func (s *Service) runCoordinator(ctx context.Context) {
 }
 
 // followDestination acts on err, which it returns, if that says that the destination of bucket has a new incarnation or has been promoted.
-func (s *Service) followDestination(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, err error) error {
+func (s *Service) followDestination(ctx context.Context, bucket *cluster.Bucket, err error) error {
 	if changed, isChanged := errors.AsType[destination.IncarnationError](err); isChanged {
-		if scanErr := s.startScans(ctx, m, bucket, true); scanErr != nil {
+		previous := bucket.Replication
+		isRecovered := previous.RemoteIncarnation != 0 && changed.RecoveryID != 0 && changed.RecoveryID != previous.RemoteRecoveryID
+		if scanErr := s.startScans(ctx, bucket, object.UpdateFeed{RequiresScan: true, IsDestinationRecovered: isRecovered}); scanErr != nil {
 			return errors.Join(err, scanErr)
 		}
 		return errors.Join(err, s.config.Objects.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
 			if IsReplicatedBy(current, object.GetReplicationQueueID(bucket)) {
 				current.Replication = new(*current.Replication)
-				current.Replication.RemoteIncarnation, current.Term = changed.Incarnation, max(current.Term, changed.MinTerm)
+				current.Replication.RemoteIncarnation, current.Replication.RemoteRecoveryID = changed.Incarnation, changed.RecoveryID
+				current.Term = max(current.Term, changed.MinTerm)
 			}
 			return nil
 		}))

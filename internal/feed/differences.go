@@ -114,3 +114,15 @@ func (s *Service) readDeliveredVersions(ctx context.Context, bucket *cluster.Buc
 	err := group.Wait()
 	return slices.DeleteFunc(versions, func(version *destination.Version) bool { return version == nil }), err
 }
+
+// ListKeptSettings names the settings in which the destination of bucket keeps its own restrictions.
+func (s *Service) ListKeptSettings(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket) ([]string, error) {
+	remote, err := s.openRemoteBucket(m, bucket)
+	if err != nil {
+		return nil, err
+	}
+	if replica, isReplica := remote.Destination.(destination.Replica); isReplica {
+		return replica.ListKeptSettings(ctx)
+	}
+	return nil, nil
+}

@@ -115,6 +115,9 @@ func (p *Progress) addQueue(queue *object.FeedQueue, readUnixMilli int64) {
 	p.EventCount, p.EventBytes = p.EventCount+queue.EventCount, p.EventBytes+queue.EventBytes
 	p.FailedCount, p.DroppedCount = p.FailedCount+queue.FailedCount, p.DroppedCount+queue.DroppedCount
 	p.Error, p.GapReason = cmp.Or(p.Error, queue.Error), cmp.Or(p.GapReason, queue.GapReason)
+	if queue.IsDestinationRecovered {
+		p.GapReason = object.GapDestinationRecovery
+	}
 	p.ScannedCount, p.QueuedCount = p.ScannedCount+queue.Scan.ScannedCount, p.QueuedCount+queue.Scan.QueuedCount
 	if queue.Scan.IsRunning {
 		p.ScanningShardCount++

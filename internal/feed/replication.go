@@ -72,7 +72,7 @@ func (s *Service) ReserveTerm(ctx context.Context, m *cluster.Map, bucket *clust
 // PublishProgress sends the destination of bucket its complete time and, if includesSettings, first the bucket's settings.
 // It acts on a refusal that says that the destination has changed, and returns that too.
 func (s *Service) PublishProgress(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, survey *Survey, includesSettings bool) error {
-	return s.followDestination(ctx, m, bucket, s.sendProgress(ctx, m, bucket, survey, includesSettings))
+	return s.followDestination(ctx, bucket, s.sendProgress(ctx, m, bucket, survey, includesSettings))
 }
 
 func (s *Service) sendProgress(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, survey *Survey, includesSettings bool) error {
@@ -100,15 +100,15 @@ func (s *Service) sendProgress(ctx context.Context, m *cluster.Map, bucket *clus
 }
 
 // StartScan makes every shard compare its versions of a replicated bucket with the destination, and send those that differ.
-func (s *Service) StartScan(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket) error {
-	return s.startScans(ctx, m, bucket, false)
+func (s *Service) StartScan(ctx context.Context, bucket *cluster.Bucket) error {
+	return s.startScans(ctx, bucket, object.UpdateFeed{StartsScan: true})
 }
 
-// startScans withdraws the complete time until the scans have ended if isRequired.
-func (s *Service) startScans(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, isRequired bool) error {
+// startScans proposes update for the replication of bucket in each shard.
+func (s *Service) startScans(ctx context.Context, bucket *cluster.Bucket, update object.UpdateFeed) error {
+	update.Queue = object.GetReplicationQueueID(bucket)
 	return s.config.Shards.RunOnEachShard(ctx, shardclient.MaxParallelShardCount, func(ctx context.Context, target shardclient.Target) error {
-		update := &object.UpdateFeed{Queue: object.GetReplicationQueueID(bucket), StartsScan: !isRequired, RequiresScan: isRequired}
-		result, err := s.config.Shards.ProposeCommand(ctx, target, &object.Command{UpdateFeed: update})
+		result, err := s.config.Shards.ProposeCommand(ctx, target, &object.Command{UpdateFeed: new(update)})
 		if err == nil {
 			err = result.Error.AsError()
 		}

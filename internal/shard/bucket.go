@@ -28,6 +28,8 @@ type bucketRow struct {
 	Term uint32 `cbor:"224,keyasint,omitempty"`
 	// FencedReplicationID is the target of the bucket's latest queue with IsFenced, which may be gone.
 	FencedReplicationID uint32 `cbor:"225,keyasint,omitempty"`
+	// ReplicationTerm is the Term at the start of the bucket's latest replication.
+	ReplicationTerm uint32 `cbor:"226,keyasint,omitempty"`
 }
 
 func (r bucketRow) isSealed() bool { return r.SealedAttempt > r.UndoneAttempt }

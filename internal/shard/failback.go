@@ -48,6 +48,12 @@ func (t *transaction) keepDeletions(queue *object.FeedQueue) {
 	t.acknowledgeEvents(queue, positions, nil)
 }
 
+// isDeletionKept reports whether hidden, which may be nil, is the tombstone of an unreplicated deletion that outranks
+// operation. That of an earlier failback does not: the version has been an extra one of the other site since.
+func (t *transaction) isDeletionKept(hidden *versionRow, operation *object.Import) bool {
+	return hidden != nil && operation.Stamp.Approval != 0 && hidden.DeletionTerm > max(operation.Updates.GetLatest(), t.bucket.ReplicationTerm)
+}
+
 // mayArriveAgain reports whether r is the tombstone of an unreplicated deletion whose version the source of replica,
 // which may be nil, may have. A source sends such a version in each comparison, and its first one sets r.Stamp.
 func (r *versionRow) mayArriveAgain(replica *cluster.Replica) bool {

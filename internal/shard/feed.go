@@ -211,10 +211,11 @@ func (t *transaction) updateFeed(operation *object.UpdateFeed) *object.Result {
 			queue.Error = *operation.Error
 		}
 		if operation.StartsScan && queue.ID.IsReplication() {
-			queue.DroppedCount, queue.GapReason = 0, ""
+			queue.DroppedCount, queue.GapReason, queue.IsDestinationRecovered = 0, "", false
 			t.startScan(queue, true)
 		}
 		if operation.RequiresScan && queue.ID.IsReplication() {
+			queue.IsDestinationRecovered = queue.IsDestinationRecovered || operation.IsDestinationRecovered
 			t.requireFullScan(queue)
 		}
 		if operation.KeepsDeletions && queue.IsFenced {

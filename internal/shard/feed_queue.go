@@ -147,11 +147,14 @@ func (t *transaction) syncSubscriptions(operation *object.SyncBucket) {
 			}
 		}
 	}
+	previousID := t.bucket.ReplicationID
 	t.bucket.ReplicationID = 0
 	for _, subscription := range operation.Subscriptions {
 		id := object.FeedQueueID{Bucket: bucket, Target: subscription.Target}
 		if id.IsReplication() {
-			t.bucket.ReplicationID = uint32(id.Target)
+			if t.bucket.ReplicationID = uint32(id.Target); t.bucket.ReplicationID != previousID {
+				t.bucket.ReplicationTerm = t.bucket.Term
+			}
 		}
 		t.subscribe(id, subscription.Rules, operation)
 	}

@@ -39,7 +39,7 @@ func (t *transaction) importVersion(operation *object.Import, put *object.Put) *
 	stored := cmp.Or(visible, hidden)
 	isObsolete := stored != nil && !operation.Stamp.Supersedes(stored.Stamp)
 	hasContent := stored != nil && !stored.IsTombstone
-	isDeletionKept := hidden != nil && operation.Stamp.Approval != 0 && hidden.DeletionTerm > operation.Updates.GetLatest()
+	isDeletionKept := t.isDeletionKept(hidden, operation)
 	switch {
 	case visible == nil && t.mayLackTombstone(operation):
 		return newFailure(object.ErrServiceUnavailable.WithMessage("The bucket is recording its unreplicated deletions."))

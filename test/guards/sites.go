@@ -19,6 +19,12 @@ func listSiteGuards() []guard {
 			"internal/s3/siteapi/store.go", "version.SettingsRevision > s.Bucket.Replica.SettingsRevision", "false", nameScenario("TestVersionFollowsTheSettingsThatPrecededIt")},
 		{"P8", "a replicated version is not read under earlier settings",
 			"internal/shard/import.go", "t.refuseEarlierRevisions()", "", namePackageTest("shard", "TestReplicatedVersionRefusesEarlierSettings")},
+		{"P8", "a failback keeps an unreplicated restriction",
+			"internal/s3/siteapi/roles.go", "replica.SettingsRevision == 0 && source.FormerSource == ownID", "false", nameScenario("TestFailbackKeepsOnlyUnreplicatedRestrictions")},
+		{"P8", "the tombstone of an earlier failback refuses nothing",
+			"internal/shard/failback.go", ", t.bucket.ReplicationTerm)", ")", nameScenario("TestExtraVersionIsReplicatedDespiteTheTombstoneOfAnEarlierFailback")},
+		{"P8", "a recovery of the destination is a gap",
+			"internal/shard/feed.go", " || operation.IsDestinationRecovered", " || false", nameScenario("TestRecoveryOfTheDestinationIsAGapUntilAComparison")},
 		{"P8", "a late attempt changes nothing",
 			"internal/shard/import.go", "stored != nil && !operation.Stamp.Supersedes(stored.Stamp)", "false", convergence},
 		{"P8", "a deletion only hides",
@@ -66,6 +72,6 @@ func listSiteGuards() []guard {
 		{"P8", "a source's policy destroys nothing after a promotion",
 			"internal/admin/replicas.go", "policy.RevokeAnonymousDeletion(bucket)", "policy.RevokeAnonymousDeletion(new(*bucket))", nameScenario("TestPromotionRemovesTheSourcesGrantOfAnonymousDeletion")},
 		{"P8", "a recovered destination is compared again",
-			"internal/feed/coordinator.go", "s.startScans(ctx, m, bucket, true)", "error(nil)", nameScenario("TestRecoveryOfTheDestinationVoidsItsCompleteTimeAndRefillsIt")},
+			"internal/feed/coordinator.go", "s.startScans(ctx, bucket, object.UpdateFeed{RequiresScan: true, IsDestinationRecovered: isRecovered})", "func(bool) error { return nil }(isRecovered)", nameScenario("TestRecoveryOfTheDestinationVoidsItsCompleteTimeAndRefillsIt")},
 	}
 }

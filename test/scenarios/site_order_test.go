@@ -109,3 +109,86 @@ func TestVersionFollowsTheSettingsThatPrecededIt(t *testing.T) {
 		}
 	})
 }
+
+func TestFailbackKeepsOnlyUnreplicatedRestrictions(t *testing.T) {
+	for _, isRestricted := range []bool{true, false} {
+		t.Run(fmt.Sprint("isRestricted=", isRestricted), func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				m := f.GetMachine(0)
+				f.replicateToSelf(m)
+				f.requireStatus(http.StatusNoContent, m, http.MethodPut, "?policy", formatPublicPolicy(bucketName, "public/"))
+				f.waitForModel(m)
+				f.RemoteLink.MaxConnectionBytes.Store(1)
+				expectedStatus, expectedSettings := http.StatusOK, []string(nil)
+				if isRestricted {
+					f.requireStatus(http.StatusNoContent, m, http.MethodDelete, "?policy", nil)
+					expectedStatus, expectedSettings = http.StatusForbidden, []string{"policy-and-acl"}
+				}
+				f.putObject(m, "public/key", objectSize)
+				f.putObject(m, "key", objectSize)
+				requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName})
+				f.RemoteLink.MaxConnectionBytes.Store(0)
+				f.failBack(m)
+				require.Equal(t, expectedStatus, f.getAnonymousStatus(m, bucketName, "public/key"))
+
+				require.Equal(t, http.StatusNoContent, f.sendToReplica(m, http.MethodPut, "?policy", formatPublicPolicy(replicaName, "")).Status)
+				f.waitForReplication(m, replicaName)
+				require.Equal(t, expectedStatus, f.getAnonymousStatus(m, bucketName, "key"))
+				require.Equal(t, expectedSettings, requireAdminCall(t, m, adminapi.ListExtraVersions, adminapi.ReplicationRequest{Bucket: replicaName}).KeptSettings)
+
+				f.exchangeRoles(m, replicaName, bucketName)
+				require.Equal(t, expectedStatus, f.getAnonymousStatus(m, replicaName, "key"))
+				require.Empty(t, requireAdminCall(t, m, adminapi.ListExtraVersions, modelReplication).KeptSettings)
+			})
+		})
+	}
+}
+
+// exchangeRoles makes the bucket replica the source of the bucket source.
+func (f *fixture) exchangeRoles(m *machine, source, replica string) {
+	f.t.Helper()
+	requireAdminCall(f.t, m, adminapi.DemoteBucket, adminapi.ReplicaRequest{Bucket: source})
+	f.waitForReplication(m, source)
+	requireAdminCall(f.t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replica})
+	requireAdminCall(f.t, m, adminapi.AddReplication, adminapi.ReplicationRequest{Bucket: replica, Remote: simcluster.SelfRemote.Name, RemoteBucket: source})
+	f.waitForReplication(m, replica)
+}
+
+func TestExtraVersionIsReplicatedDespiteTheTombstoneOfAnEarlierFailback(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		m := f.GetMachine(0)
+		f.replicateToSelf(m)
+		target := f.putVersion(m, "key")
+		f.waitForModel(m)
+		f.RemoteLink.MaxConnectionBytes.Store(1)
+		f.requireStatus(http.StatusNoContent, m, http.MethodDelete, target, nil)
+		requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName})
+		f.RemoteLink.MaxConnectionBytes.Store(0)
+		f.failBack(m)
+		f.requireStatus(http.StatusNotFound, m, http.MethodGet, target, nil)
+		f.exchangeRoles(m, replicaName, bucketName)
+		require.Len(t, requireAdminCall(t, m, adminapi.ListExtraVersions, modelReplication).Versions, 1)
+		f.exchangeRoles(m, bucketName, replicaName)
+		f.requireStatus(http.StatusOK, m, http.MethodGet, target, nil)
+	})
+}
+
+func TestRecoveryOfTheDestinationIsAGapUntilAComparison(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 7, ShardCount: 4}, func(t *testing.T, f *fixture) {
+		lost := f.listVoters(0)
+		m := excludeMachines(f.ListMachines(), lost...)[0]
+		getGap := func() string {
+			f.waitForModel(m)
+			return requireAdminCall(t, m, adminapi.GetReplication, modelReplication).Gap
+		}
+		f.replicateToSelf(m)
+		require.Empty(t, getGap())
+		for _, machine := range lost {
+			machine.Kill()
+		}
+		f.recoverLostMajority(m)
+		require.EqualValues(t, object.GapDestinationRecovery, getGap())
+		requireAdminCall(t, m, adminapi.ResyncReplication, modelReplication)
+		require.Empty(t, getGap())
+	})
+}

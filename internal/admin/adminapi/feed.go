@@ -116,6 +116,8 @@ type ExtraVersions struct {
 	NextMarker string `json:"next_marker,omitempty"`
 	// IsUnsupported means that the destination gets no deletions, so it is expected to have more.
 	IsUnsupported bool `json:"unsupported,omitempty"`
+	// KeptSettings, on the last page, names the bucket's settings in which the destination keeps its own restrictions.
+	KeptSettings []string `json:"kept_settings,omitempty"`
 }
 
 // ExtraVersion is a version or a delete marker.

@@ -62,6 +62,8 @@ type Bucket struct {
 	Term uint32 `cbor:"223,keyasint,omitempty"`
 	// FormerSource is the global ID of the source that a promotion has fenced.
 	FormerSource string `cbor:"224,keyasint,omitempty"`
+	// FormerSettingDigests are the Replica.SettingDigests at that promotion.
+	FormerSettingDigests map[string]uint64 `cbor:"226,keyasint,omitempty"`
 	// UndeleteDays is zero for DefaultUndeleteDays.
 	UndeleteDays int `cbor:"225,keyasint,omitempty"`
 }

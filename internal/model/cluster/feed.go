@@ -124,6 +124,8 @@ type Replication struct {
 	// RemoteIncarnation is the latest incarnation of the remote bucket for which every shard has started a comparison.
 	// The remote bucket has a new one whenever it may have lost versions.
 	RemoteIncarnation uint64 `cbor:"7,keyasint,omitempty"`
+	// RemoteRecoveryID is the Map.RecoveryID of the remote in that incarnation.
+	RemoteRecoveryID RecoveryID `cbor:"8,keyasint,omitempty"`
 }
 
 // UsesWebhook reports whether a notification rule of the bucket names the webhook.

@@ -40,6 +40,13 @@ type Replica struct {
 	MaxTerm uint32 `cbor:"4,keyasint,omitempty"`
 	// AwaitsComparison means that the approval has ended a replication of the bucket, and that Source has sent no complete time since.
 	AwaitsComparison bool `cbor:"5,keyasint,omitempty"`
+	// SettingDigests has, by its name, a hash of each restricting setting in the source's record with SettingsRevision.
+	SettingDigests map[string]uint64 `cbor:"6,keyasint,omitempty"`
+	// OwnSettings has, by its name, each such setting that the bucket had changed but not replicated before it became the
+	// replica of its own former replica. A value is an encoded Bucket with only that setting.
+	OwnSettings map[string][]byte `cbor:"7,keyasint,omitempty"`
+	// KeptSettings names those of OwnSettings that make the bucket stricter than its source.
+	KeptSettings []string `cbor:"8,keyasint,omitempty"`
 }
 
 // GetGlobalID returns the name of the bucket among the buckets of all clusters.

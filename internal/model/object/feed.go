@@ -85,6 +85,8 @@ const (
 	GapRecovery GapReason = "recovery"
 	// GapLostShard means that the shard had lost its subscription, and possibly everything else.
 	GapLostShard GapReason = "lost-shard"
+	// GapDestinationRecovery is the reason that a replication reports for FeedQueue.IsDestinationRecovered.
+	GapDestinationRecovery GapReason = "destination-recovery"
 )
 
 // FeedEvent is one element of a queue. It refers to no body, and so retains none.
@@ -141,6 +143,9 @@ type FeedQueue struct {
 	Scan      FeedScan  `cbor:"14,keyasint,omitzero"`
 	// IsFenced means that the bucket has become a replica while its replication had a backlog.
 	IsFenced bool `cbor:"15,keyasint,omitempty"`
+	// IsDestinationRecovered means that the destination may have lost delivered deletions. No scan can repeat them,
+	// because the absence of a version may be a loss. Only a requested scan clears it, and no later gap does.
+	IsDestinationRecovered bool `cbor:"16,keyasint,omitempty"`
 }
 
 // FeedScan is the latest pass of a replication over the versions of its bucket, by key and then oldest first.
@@ -203,6 +208,8 @@ type UpdateFeed struct {
 	IsDiscarded bool `cbor:"8,keyasint,omitempty"`
 	// RequiresScan starts a full scan for a destination that may have lost any version.
 	RequiresScan bool `cbor:"222,keyasint,omitempty"`
+	// IsDestinationRecovered, with RequiresScan, sets that field of the queue.
+	IsDestinationRecovered bool `cbor:"224,keyasint,omitempty"`
 }
 
 // FeedScanStep makes a scan pass its next page. It has no effect unless the scan has StartPosition and Cursor.
@@ -241,7 +248,8 @@ func SetReplication(bucket *cluster.Bucket, replication *cluster.Replication) er
 		return ErrInvalidRequest.WithMessage("Bucket %q is a replica, so its replication could form a loop. Promote it first.", bucket.Name)
 	}
 	if current := bucket.Replication; current != nil {
-		if next.ID, next.RemoteIncarnation = current.ID, current.RemoteIncarnation; current.Remote != next.Remote || current.RemoteBucket != next.RemoteBucket {
+		next.ID, next.RemoteIncarnation, next.RemoteRecoveryID = current.ID, current.RemoteIncarnation, current.RemoteRecoveryID
+		if current.Remote != next.Remote || current.RemoteBucket != next.RemoteBucket {
 			return ErrBucketReplicated.WithMessage("Bucket %q is already replicated to %s/%s. Remove that replication first.", bucket.Name, current.Remote, current.RemoteBucket)
 		}
 	}

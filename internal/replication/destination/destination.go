@@ -28,6 +28,8 @@ var (
 // IncarnationError is the result of PutCompleteTime until cluster.Replication.RemoteIncarnation is Incarnation.
 type IncarnationError struct {
 	Incarnation uint64
+	// RecoveryID is the latest recovery of the destination's cluster, or zero.
+	RecoveryID cluster.RecoveryID
 	// MinTerm is the cluster.Bucket.Term of the destination, whose versions sort above those that it has written itself.
 	MinTerm uint32
 }
@@ -81,4 +83,6 @@ type Destination interface {
 type Replica interface {
 	// FindDifferences is Compare, and also reports which of the different versions the destination lacks.
 	FindDifferences(ctx context.Context, versions []*Version) (areDifferent, areAbsent []bool, err error)
+	// ListKeptSettings returns cluster.Replica.KeptSettings.
+	ListKeptSettings(ctx context.Context) ([]string, error)
 }

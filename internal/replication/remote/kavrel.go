@@ -149,6 +149,14 @@ func (b *kavrelBucket) FindDifferences(ctx context.Context, versions []*destinat
 	return response.AreDifferent, response.AreAbsent, nil
 }
 
+func (b *kavrelBucket) ListKeptSettings(ctx context.Context) ([]string, error) {
+	response, err := b.call(ctx, &siteapi.Request{}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return response.KeptSettings, nil
+}
+
 func (b *kavrelBucket) ListVersions(ctx context.Context, marker string) (versions []destination.ListedVersion, nextMarker string, err error) {
 	query := &object.ListQuery{}
 	if query.After, err = object.ParseMarker(marker); err != nil {
@@ -175,7 +183,7 @@ func (b *kavrelBucket) PutCompleteTime(ctx context.Context, completeTime time.Ti
 	request := &siteapi.Request{CompleteUnixMilli: new(max(completeTime.UnixMilli(), 0)), Incarnation: b.source.Replication.RemoteIncarnation}
 	response, err := b.call(ctx, request, nil)
 	if err == nil && response.Incarnation != request.Incarnation {
-		return destination.IncarnationError{Incarnation: response.Incarnation, MinTerm: min(response.Term, cluster.MaxSourceTerm)}
+		return destination.IncarnationError{Incarnation: response.Incarnation, RecoveryID: response.RecoveryID, MinTerm: min(response.Term, cluster.MaxSourceTerm)}
 	}
 	return err
 }

@@ -108,7 +108,8 @@ func serveReplica(r *request) error {
 		err = store.HideVersion(r.ctx, call.Delete)
 	case call.CompleteUnixMilli != nil:
 		err = store.PutCompleteTime(r.ctx, *call.CompleteUnixMilli, call.Incarnation)
-		response.Incarnation, response.Term = siteapi.ComputeIncarnation(r.server.backend.GetMap(), store.Bucket), store.Bucket.Term
+		m := r.server.backend.GetMap()
+		response.Incarnation, response.RecoveryID, response.Term = siteapi.ComputeIncarnation(m, store.Bucket), m.RecoveryID, store.Bucket.Term
 		if err == nil && store.Bucket.Replica.AwaitsComparison && *call.CompleteUnixMilli != 0 && call.Incarnation == response.Incarnation {
 			err = r.recordComparison()
 		}
@@ -118,6 +119,8 @@ func serveReplica(r *request) error {
 		response, err = r.compareVersions(store, call.Compare)
 	case call.List != nil:
 		response, err = r.listSiteVersions(call.List)
+	default:
+		response.KeptSettings = r.bucket.Replica.KeptSettings
 	}
 	return r.writeSiteResponse(response, err)
 }
@@ -147,7 +150,7 @@ func (r *request) adoptSettings(source *cluster.Bucket) error {
 		if err := r.Reauthorize(bucket); err != nil {
 			return err
 		}
-		return siteapi.AdoptSettings(bucket, source)
+		return siteapi.AdoptSettings(bucket, bucket.GetGlobalID(r.server.backend.GetMap().ClusterID), source)
 	})
 }
 

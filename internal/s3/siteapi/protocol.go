@@ -82,6 +82,10 @@ type Response struct {
 	Transfer *object.Transfer `cbor:"8,keyasint,omitzero"`
 	// AreAbsent, like AreDifferent, has an element for each version of Compare.
 	AreAbsent []bool `cbor:"9,keyasint,omitempty"`
+	// KeptSettings, which answers a check, is cluster.Replica.KeptSettings.
+	KeptSettings []string `cbor:"10,keyasint,omitempty"`
+	// RecoveryID, which answers CompleteUnixMilli, is that of the map of Incarnation.
+	RecoveryID cluster.RecoveryID `cbor:"11,keyasint,omitempty"`
 }
 
 // EncodeRequest returns request after its length.

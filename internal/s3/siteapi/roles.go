@@ -45,7 +45,7 @@ func Approve(bucket *cluster.Bucket, source string, sourceTerm uint32) error {
 	}
 	replica := *bucket.Replica
 	replica.MaxTerm = max(replica.MaxTerm, min(max(bucket.Term, sourceTerm), cluster.MaxSourceTerm)+cluster.TermsPerApproval)
-	bucket.Replica, bucket.Replication, bucket.FormerSource = &replica, nil, ""
+	bucket.Replica, bucket.Replication, bucket.FormerSource, bucket.FormerSettingDigests = &replica, nil, "", nil
 	if isNew {
 		// The source adopts this term, so its next versions sort above those that bucket has written itself.
 		bucket.Term++
@@ -95,12 +95,16 @@ func ApproveIfSafe(bucket *cluster.Bucket, ownID string, isEmpty bool, source st
 }
 
 // AdoptSettings gives a replica the settings of its source, unless it has newer ones. The undelete period, the quota
-// and the notifications belong to each site.
-func AdoptSettings(bucket, source *cluster.Bucket) error {
+// and the notifications belong to each site. If bucket, whose global ID is ownID, is the former source of source,
+// it keeps the restrictions that it has not replicated.
+func AdoptSettings(bucket *cluster.Bucket, ownID string, source *cluster.Bucket) error {
 	if err := adoptTerm(bucket, source.Term); err != nil || source.Revision <= bucket.Replica.SettingsRevision {
 		return err
 	}
 	replica := *bucket.Replica
+	if replica.SettingsRevision == 0 && source.FormerSource == ownID {
+		replica.OwnSettings = findUnreplicatedSettings(bucket, source.FormerSettingDigests)
+	}
 	replica.SettingsRevision, bucket.Replica = source.Revision, &replica
 	if source.ObjectLock.IsEnabled {
 		bucket.ObjectLock = source.ObjectLock
@@ -111,7 +115,7 @@ func AdoptSettings(bucket, source *cluster.Bucket) error {
 	bucket.HasPublicObjects = bucket.HasPublicObjects || source.HasPublicObjects
 	bucket.PublicAccessBlock, bucket.ObjectOwnership = source.PublicAccessBlock, source.ObjectOwnership
 	bucket.EncryptsByDefault, bucket.HasBucketKey = source.EncryptsByDefault, source.HasBucketKey
-	return nil
+	return restrictSettings(bucket, source)
 }
 
 // Promote makes bucket writable. It then refuses its source, and its next versions sort above all that the source has
@@ -121,7 +125,7 @@ func Promote(bucket *cluster.Bucket) error {
 		return object.ErrInvalidRequest.WithMessage("Bucket %q is not a replica, and is writable already.", bucket.Name)
 	}
 	if source := bucket.GetSource(); source != "" {
-		bucket.FormerSource, bucket.Term = source, bucket.Term+1
+		bucket.FormerSource, bucket.FormerSettingDigests, bucket.Term = source, bucket.Replica.SettingDigests, bucket.Term+1
 	}
 	bucket.Replica = nil
 	return nil
