@@ -128,7 +128,8 @@ func (u *update) advanceSplit(step *SplitStep) *refusal {
 	case parent.Version != step.ParentVersion:
 		return nil
 	case step.RepeatsCopy:
-		if _, hasChild := u.m.FindUnfinishedChild(split.Parent); hasChild || step.Next.Phase != cluster.SplitInheriting {
+		isPendingChild := func(id cluster.GroupID) bool { return !u.m.Shards[id].IsServing() }
+		if slices.ContainsFunc(parent.Children, isPendingChild) || step.Next.Phase != cluster.SplitInheriting {
 			return nil
 		}
 		split.Epoch = max(split.Epoch, step.Next.Epoch)

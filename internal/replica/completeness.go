@@ -23,11 +23,18 @@ func (s *Service) checkState(group *multiraft.Group, report *Report) {
 	report.HasMismatch, report.IsComplete = hasMismatch, report.IsComplete && !report.IsUntrusted
 }
 
+// awaitsActivation reports whether the replica belongs to a published child and is not activated. It then has none of the references
+// that it will get from its parent, so having their bodies proves nothing.
+func (s *Service) awaitsActivation(group *multiraft.Group) bool {
+	m := s.config.Control.GetMap()
+	return m != nil && m.GetPlacement(group.ID()).GetSplitPhase() != 0 && m.GetPlacement(group.ID()).IsServing() && !getShardState(group).Split.HasRange()
+}
+
 // HasAllKnownBodies is IsComplete without the bodies in flight and the entries that the replica has not applied.
 // It needs no quorum.
 func (r *Report) HasAllKnownBodies() bool {
 	// Below cluster.Version4, IsUntrusted is not sent.
-	return r.IsComplete || !r.IsUntrusted && !r.HasMismatch && r.Backlog.IsExact() && r.Backlog.BodyCount == 0
+	return r.IsComplete || !r.IsUntrusted && !r.HasMismatch && !r.LacksRange && r.Backlog.IsExact() && r.Backlog.BodyCount == 0
 }
 
 // IsCompleteVoter asks node whether it has a complete voter of the shard. No answer counts as false.

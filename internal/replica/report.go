@@ -85,6 +85,8 @@ type Report struct {
 	// IsStopping and IsLogStalled describe the node.
 	IsStopping   bool `cbor:"71,keyasint,omitempty"`
 	IsLogStalled bool `cbor:"72,keyasint,omitempty"`
+	// LacksRange means that the shard is a published child that a recovery has left without its rows. The replica is then not complete.
+	LacksRange bool `cbor:"245,keyasint,omitempty" since:"5"`
 	// Undecided, unless nil, is an intent that this leader has failed to decide.
 	Undecided *intents.UndecidedWrite `cbor:"40,keyasint,omitzero"`
 }
@@ -155,6 +157,8 @@ func (s *Service) handleGetReport(ctx context.Context, _ cluster.NodeID, request
 func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, request *ReportRequest, readIndex uint64) Report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
+	// This precedes the ReadIndex, which then covers the rows that come with the range.
+	lacksRange := s.awaitsActivation(group)
 	// lastEntry and truncatedIndex stay zero if the replica does not answer in time.
 	var lastEntry multiraft.EntryID
 	outline, err := group.GetLogOutline(ctx)
@@ -179,14 +183,16 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, reque
 		if err == nil {
 			readIndex, err = intents.GetTable(group).ExtendReadIndex(ctx, readIndex)
 		}
-		if err == nil {
+		if err == nil && !lacksRange {
 			report.RequiredIndex = readIndex
 			// A stalled backfill will not fetch the newer bodies either.
 			if request.RequiredIndex > 0 && s.config.Repair.GetBacklog(group).StallReason == "" {
 				report.RequiredIndex = min(request.RequiredIndex, readIndex)
 			}
 		}
-		report.IsComplete = err == nil && s.config.Repair.HasAllBodies(ctx, group, report.RequiredIndex)
+		// A replica that has just caught up on the activation is only incomplete.
+		report.LacksRange = lacksRange && s.awaitsActivation(group)
+		report.IsComplete = err == nil && !lacksRange && s.config.Repair.HasAllBodies(ctx, group, report.RequiredIndex)
 		if write := intents.GetTable(group).GetUndecided(); write != nil && err != nil && group.GetStatus().IsLeader {
 			report.Undecided = write
 		}

@@ -133,7 +133,15 @@ func (d *driver) takeStep(ctx context.Context) error {
 		// A recovery has undone a cut whose child serves.
 		return d.cutRange(ctx, served)
 	case hasChild && (split.Phase < shard.PhaseSharing || split.Range != served || m.Shards[childID].IsServing()):
-		return d.driveChild(ctx, m, childID, state)
+		err := d.driveChild(ctx, m, childID, state)
+		if err != nil && split.Phase == shard.PhaseSharing && m.Shards[childID].IsServing() {
+			// A child may wait for a lost chunk without end, and a sibling without its rows serves nothing meanwhile.
+			siblings := slices.DeleteFunc(slices.Clone(placement.Children), func(id cluster.GroupID) bool { return id == childID })
+			if isNeeded, offerErr := d.offerRowsToChildren(ctx, m, siblings, state); isNeeded {
+				return offerErr
+			}
+		}
+		return err
 	case split.Range != getExpectedRange(m, d.shard.ID()):
 		return d.reopenRange(ctx, m, split.Attempt)
 	case split.Phase == shard.PhaseCut:
@@ -142,7 +150,7 @@ func (d *driver) takeStep(ctx context.Context) error {
 		// A split was abandoned after its halves were counted.
 		return d.propose(ctx, &object.Split{Step: object.SplitCount})
 	case split.Phase == shard.PhaseSharing:
-		if isNeeded, err := d.offerRowsToChildren(ctx, m); isNeeded || err != nil {
+		if isNeeded, err := d.offerRowsToChildren(ctx, m, placement.Children, state); isNeeded || err != nil {
 			return err
 		}
 	}
@@ -159,27 +167,29 @@ func (d *driver) mayParentHaveRows(ctx context.Context, child *cluster.Placement
 	return !parent.HasRange() || parent.Range.Contains(child.StartPosition) || parent.Phase == shard.PhaseCut || parent.Phase == shard.PhaseSharing
 }
 
-// offerRowsToChildren precedes a purge. It restarts the split of a finished child that has lost its rows, and reports whether there is one.
-func (d *driver) offerRowsToChildren(ctx context.Context, m *cluster.Map) (isNeeded bool, err error) {
+// offerRowsToChildren precedes a purge. It takes a step towards refilling the first of children that has lost its rows, and reports
+// whether there is one. Without one, the error names the children that have not answered.
+func (d *driver) offerRowsToChildren(ctx context.Context, m *cluster.Map, children []cluster.GroupID, state shard.State) (isNeeded bool, err error) {
 	parent := m.Shards[d.shard.ID()]
-	for _, id := range parent.Children {
+	for _, id := range children {
 		if !m.Shards[id].IsServing() {
 			continue
 		}
-		status, err := (&shardClient{Service: d.Service, id: id}).call(ctx, nil)
-		if err != nil {
-			return false, err
-		} else if !needsCopy(status.State) {
+		status, callErr := (&shardClient{Service: d.Service, id: id}).call(ctx, nil)
+		if err = errors.Join(err, callErr); callErr != nil || !needsCopy(status.State) {
 			continue
 		}
+		if m.Shards[id].IsUnfinishedChild() {
+			return true, d.driveChild(ctx, m, id, state)
+		}
 		step := control.SplitStep{Child: id, Next: cluster.Split{Phase: cluster.SplitInheriting, Epoch: uint32(d.shard.GetShardState().Epoch)}, RepeatsCopy: true}
-		if pending, hasPending := m.FindUnfinishedChild(d.shard.ID()); hasPending {
-			step = control.SplitStep{Child: pending, Next: cluster.Split{Phase: cluster.SplitAbandoned, AbandonReason: "a recovery has undone an earlier split"}}
+		if index := slices.IndexFunc(parent.Children, func(id cluster.GroupID) bool { return !m.Shards[id].IsServing() }); index >= 0 {
+			step = control.SplitStep{Child: parent.Children[index], Next: cluster.Split{Phase: cluster.SplitAbandoned, AbandonReason: "a recovery has undone an earlier split"}}
 		}
 		step.ParentVersion = parent.Version
 		return true, d.config.Control.AdvanceSplit(ctx, step)
 	}
-	return false, nil
+	return false, err
 }
 
 // needsCopy is false for a child that has lost only its state row.

@@ -209,6 +209,8 @@ func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
 		return "has no replica yet"
 	case findServiceDefect(report) != "":
 		return findServiceDefect(report)
+	case report.LacksRange && report.IsCurrent:
+		return "waits for the rows of the shard from which this one was split"
 	case !report.IsComplete && report.Backlog.IsScanRequired:
 		return "is scanning for missing bodies"
 	case !report.IsComplete && report.Backlog.BodyCount == 0 && report.Backlog.HasUnverifiedBodies:
@@ -241,7 +243,7 @@ func (g *Group) getHealth(defect string) adminapi.Health {
 		return adminapi.HealthHealed
 	case unavailableCount > 0 && !g.hasAbsentMember():
 		return adminapi.HealthLost
-	case unavailableCount > 0 || g.countUnreadableChunks() > 0 || !g.GetNewestReport().IsCurrent || g.isStoppedByMismatch():
+	case unavailableCount > 0 || g.countUnreadableChunks() > 0 || !g.GetNewestReport().IsCurrent || g.GetNewestReport().LacksRange || g.isStoppedByMismatch():
 		return adminapi.HealthUnavailable
 	case !g.Membership.HasQuorum(g.listMembers(isComplete)):
 		return adminapi.HealthAtRisk
