@@ -225,6 +225,15 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A salvage by hard links hung on a pending snapshot, and failed for an absent table](bug-salvage-hangs-on-pending-ingest.md)
 - [An interrupted salvage kept its quarantine files](bug-interrupted-salvage-keeps-quarantine-files.md)
 - [One unreadable record header kept a body disk out of service](bug-segment-header-bad-sector.md)
+- [The copies of a returning read-only disk replaced those of a healthy disk](bug-worse-copy-replaces-a-better-one.md)
+- [The second restore of a body disk went unnoticed](bug-second-restore-is-not-noticed.md)
+- [A bad sector that failed slowly was never repaired](bug-slow-bad-sector-is-never-repaired.md)
+- [A hung body disk kept its node from starting again](bug-hung-body-disk-keeps-its-lock.md)
+- [Two verdicts deleted bodies on the evidence of one replica's rows](bug-local-rows-alone-delete-a-body.md)
+- [A disk with a damaged or rewritten label was not indexed](bug-damaged-label-hides-bodies.md)
+- [Two full nodes kept each other's moves from ending](bug-full-voters-deadlock-moves.md)
+- [A runtime directory that linked into the data directory was accepted](bug-runtime-directory-links-into-the-data.md)
+- [A recreated child counted as complete, and waited behind its sibling](bug-recreated-child-counts-as-complete.md)
 - [A drained node warned of lost bodies](bug-empty-segment-is-logged-as-lost.md)
 - [An empty segment was never removed](bug-empty-segment-is-never-removed.md)
 - [A full leader refused writes although both followers had space](bug-full-leader-refuses-writes.md)
