@@ -10,12 +10,17 @@
 delivers them itself, in one call for all waiting versions. The write also makes the replica's shard refuse reads with an earlier revision,
 because a gateway there may still have the old policy.
 
+The opposite order disclosed too: a client replaced or deleted confidential objects and then made the bucket public, and the policy overtook a backlog.
+So a replica takes restrictions at once, and grants only when the source's complete time has passed the settings. Meanwhile it keeps its complete time.
+
 | Option | Verdict |
 |---|---|
 | The sender remembers which settings it has sent | It misses a replica that has lost them in a recovery or a new approval. |
 | The replica refuses versions until every shard has the settings | One unavailable shard would stop the replication into all others. |
+| Send all settings only after the backlog | Versions wait for settings, so one failed version would stop all later ones, and a revocation would wait for the backlog. |
 | Wait for the control leader | Each change of a setting would delay versions by up to a second, and show the replication as failing. |
 
 **Cost.** After a change of the bucket's record, the versions under way are refused once. Later versions wait while the replica's control group has no majority.
+A grant arrives one lag later, and a failed version holds it back. An edited Allow statement allows nothing at the replica until then.
 
-**Tests.** `TestVersionFollowsTheSettingsThatPrecededIt` and `shard.TestReplicatedVersionRefusesEarlierSettings`.
+**Tests.** `TestVersionFollowsTheSettingsThatPrecededIt`, `TestGrantFollowsTheChangesThatPrecededIt` and `shard.TestReplicatedVersionRefusesEarlierSettings`.

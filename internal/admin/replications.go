@@ -62,7 +62,7 @@ func (s *Server) AddReplication(ctx context.Context, request *adminapi.Replicati
 		return nil, err
 	}
 	// This adopts the destination's incarnation before the caller writes. The coordinator repeats it after a failure.
-	_ = s.config.Feed.PublishProgress(ctx, m, bucket, s.config.Feed.SurveyQueues(ctx, m, bucket.ID), false)
+	_ = s.config.Feed.PublishProgress(ctx, m, bucket, s.config.Feed.SurveyQueues(ctx, m, bucket.ID), feed.NoSettings)
 	return s.GetReplication(ctx, request)
 }
 
@@ -115,7 +115,10 @@ func (s *Server) WaitReplication(ctx context.Context, request *adminapi.Replicat
 	result := &adminapi.ReplicationWait{Bucket: bucket.Name, IncludesScans: request.IncludesScans, IsDone: true, Status: new(describeReplication(bucket, survey))}
 	// A shard that is split off meanwhile has inherited events, and starts with its own position.
 	result.Positions = make([]uint64, len(m.Shards))
-	copy(result.Positions, request.Positions)
+	// Newer settings may be sent only after the changes that have preceded them.
+	if result.Revision = bucket.Revision; request.Revision == bucket.Revision {
+		copy(result.Positions, request.Positions)
+	}
 	for shard, queue := range survey.ListReplicationQueues(bucket) {
 		if queue != nil {
 			result.Positions[shard] = cmp.Or(result.Positions[shard], queue.LastPosition)
@@ -123,7 +126,7 @@ func (s *Server) WaitReplication(ctx context.Context, request *adminapi.Replicat
 		result.IsDone = result.IsDone && queue != nil && queue.HasDelivered(result.Positions[shard]) && (!request.IncludesScans || !queue.Scan.IsRunning)
 	}
 	if result.IsDone {
-		if err := s.config.Feed.PublishProgress(ctx, m, bucket, survey, true); err != nil {
+		if err := s.config.Feed.PublishProgress(ctx, m, bucket, survey, feed.AllSettings); err != nil {
 			result.IsDone, result.Status.State, result.Status.Error = false, adminapi.ReplicationFailing, err.Error()
 		}
 	}

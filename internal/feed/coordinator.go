@@ -20,12 +20,15 @@ const (
 
 // publication is what the coordinator knows of one replication.
 type publication struct {
-	// results has the outcome of the call in progress, which is for callRevision. It is nil between calls.
+	// results has the outcome of the call in progress, after which the destination has callScope of callRevision. It is nil between calls.
 	results      chan error
 	callRevision uint64
-	// revision is that of the settings which the destination has.
-	revision uint64
-	err      error
+	callScope    SettingsScope
+	// revision is the latest of the bucket. It has preceded revisionUnixMilli, and the destination has sentScope of it.
+	revision          uint64
+	revisionUnixMilli int64
+	sentScope         SettingsScope
+	err               error
 	// progress is the latest exact one, so that the lag grows while a shard does not answer.
 	progress Progress
 }
@@ -99,19 +102,28 @@ func (s *Service) publishInBackground(ctx context.Context, m *cluster.Map, bucke
 			s.config.Logger.Warn("the destination of a replication fails", "bucket", bucket.Name, "remote", bucket.Replication.Remote, "error", err)
 		}
 		// A destination that has failed may have lost the settings too.
-		if p.results, p.err, p.revision = nil, err, 0; err == nil {
-			p.revision = p.callRevision
+		if p.results, p.err, p.sentScope = nil, err, NoSettings; err == nil && p.callRevision == p.revision {
+			p.sentScope = p.callScope
 		}
 	default:
 	}
-	if p.results == nil {
-		results, includesSettings := make(chan error, 1), p.revision != bucket.Revision
-		p.results, p.callRevision = results, bucket.Revision
-		s.tasks.Go(func() {
-			results <- s.PublishProgress(ctx, m, bucket, survey, includesSettings)
-		})
+	if p.revision != bucket.Revision {
+		p.revision, p.revisionUnixMilli, p.sentScope = bucket.Revision, survey.EndUnixMilli, NoSettings
 	}
-	if progress := survey.GetReplicationProgress(bucket); survey.IsExact(progress) {
+	progress := survey.GetReplicationProgress(bucket)
+	if p.results == nil {
+		results, scope := make(chan error, 1), SettingsWithoutGrants
+		// The survey has followed the read of bucket.
+		isDrained := progress.EventCount == 0 && progress.CompleteUnixMilli == survey.startUnixMilli
+		if survey.IsExact(progress) && (isDrained || progress.CompleteUnixMilli > p.revisionUnixMilli) {
+			scope = AllSettings
+		}
+		if p.results, p.callRevision, p.callScope = results, bucket.Revision, max(scope, p.sentScope); scope <= p.sentScope {
+			scope = NoSettings
+		}
+		s.tasks.Go(func() { results <- s.PublishProgress(ctx, m, bucket, survey, scope) })
+	}
+	if survey.IsExact(progress) {
 		p.progress = progress
 	}
 	return sample{s.getBucketLabel(bucket), replicationGauges, p.progress, survey.GetLag(p.progress, bucket.CreatedUnixMilli), p.err != nil}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/replication/destination"
 	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
@@ -69,23 +70,38 @@ func (s *Service) ReserveTerm(ctx context.Context, m *cluster.Map, bucket *clust
 	return remote.PutSettings(ctx, &cluster.Bucket{Term: term})
 }
 
-// PublishProgress sends the destination of bucket its complete time and, if includesSettings, first the bucket's settings.
+// SettingsScope selects what PublishProgress sends of a bucket's settings.
+type SettingsScope uint8
+
+// Settings scopes.
+const (
+	NoSettings SettingsScope = iota
+	// SettingsWithoutGrants lets a replica defer the access that they newly allow.
+	SettingsWithoutGrants
+	// AllSettings requires that the destination has every change that has preceded them.
+	AllSettings
+)
+
+// PublishProgress sends the destination of bucket the settings in scope, and then its complete time.
 // It acts on a refusal that says that the destination has changed, and returns that too.
-func (s *Service) PublishProgress(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, survey *Survey, includesSettings bool) error {
-	return s.followDestination(ctx, bucket, s.sendProgress(ctx, m, bucket, survey, includesSettings))
+func (s *Service) PublishProgress(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, survey *Survey, scope SettingsScope) error {
+	return s.followDestination(ctx, bucket, s.sendProgress(ctx, m, bucket, survey, scope))
 }
 
-func (s *Service) sendProgress(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, survey *Survey, includesSettings bool) error {
+func (s *Service) sendProgress(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, survey *Survey, scope SettingsScope) error {
 	remote, err := s.openRemoteBucket(m, bucket)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	if includesSettings {
-		if err := remote.PutSettings(ctx, bucket); err != nil {
-			return err
-		}
+	if replica, isReplica := remote.Destination.(destination.Replica); isReplica && scope == AllSettings {
+		err = replica.PutGrants(ctx, bucket)
+	} else if scope != NoSettings {
+		err = remote.PutSettings(ctx, bucket)
+	}
+	if err != nil {
+		return err
 	}
 	progress := survey.GetReplicationProgress(bucket)
 	if !survey.IsExact(progress) {

@@ -192,3 +192,31 @@ func TestRecoveryOfTheDestinationIsAGapUntilAComparison(t *testing.T) {
 		require.Empty(t, getGap())
 	})
 }
+
+func TestGrantFollowsTheChangesThatPrecededIt(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		m := f.GetMachine(0)
+		f.replicateToSelf(m)
+		f.requireStatus(http.StatusNoContent, m, http.MethodPut, "?policy", formatPublicPolicy(bucketName, "public/"))
+		f.putObject(m, "public/key", 1)
+		f.putObject(m, "private/key", 1)
+		f.waitForModel(m)
+		// The quota refuses the version that replaces the confidential one.
+		requireAdminCall(t, m, adminapi.SetQuota, adminapi.QuotaRequest{Bucket: replicaName, PrefixBytes: new(int64(1000))})
+		f.putObject(m, "private/key", 2000)
+		f.requireStatus(http.StatusNoContent, m, http.MethodPut, "?policy", formatPublicPolicy(bucketName, ""))
+		time.Sleep(10 * time.Second)
+		require.Equal(t, http.StatusForbidden, f.getAnonymousStatus(m, replicaName, "private/key"))
+		require.Equal(t, http.StatusOK, f.getAnonymousStatus(m, replicaName, "public/key"))
+
+		requireAdminCall(t, m, adminapi.SetQuota, adminapi.QuotaRequest{Bucket: replicaName, PrefixBytes: new(int64(0))})
+		// The queue is never empty from here on.
+		for range 100 {
+			f.putObject(m, "other", 1)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Equal(t, http.StatusOK, f.getAnonymousStatus(m, replicaName, "private/key"))
+		require.Equal(t, f.objects["private/key"], f.sendToReplica(m, http.MethodGet, "/private/key", nil).Body)
+		require.Less(t, f.getReplicaStatus(m).LagSeconds, 5.0)
+	})
+}

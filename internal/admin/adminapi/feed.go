@@ -104,9 +104,11 @@ type ReplicationWait struct {
 	// IncludesScans also waits for a comparison that an operator has started.
 	IncludesScans bool `json:"includes_scans,omitempty"`
 	// Positions has the end of each shard's queue when it first answered, or zero.
-	Positions []uint64     `json:"positions,omitempty"`
-	IsDone    bool         `json:"done"`
-	Status    *Replication `json:"status,omitempty"`
+	Positions []uint64 `json:"positions,omitempty"`
+	// Revision is that of the bucket when Positions were read.
+	Revision uint64       `json:"revision,omitempty"`
+	IsDone   bool         `json:"done"`
+	Status   *Replication `json:"status,omitempty"`
 }
 
 // ExtraVersions is one page of the versions that only the destination has. They include deletions that are under way.

@@ -47,6 +47,8 @@ type Replica struct {
 	OwnSettings map[string][]byte `cbor:"7,keyasint,omitempty"`
 	// KeptSettings names those of OwnSettings that make the bucket stricter than its source.
 	KeptSettings []string `cbor:"8,keyasint,omitempty"`
+	// HasDeferredGrants means that the bucket allows less than the settings with SettingsRevision, because it may lack earlier changes.
+	HasDeferredGrants bool `cbor:"9,keyasint,omitempty"`
 }
 
 // GetGlobalID returns the name of the bucket among the buckets of all clusters.

@@ -83,6 +83,9 @@ type Destination interface {
 type Replica interface {
 	// FindDifferences is Compare, and also reports which of the different versions the destination lacks.
 	FindDifferences(ctx context.Context, versions []*Version) (areDifferent, areAbsent []bool, err error)
+	// PutGrants is PutSettings with the access that those newly allow, which PutSettings defers. It must follow the delivery
+	// of each change that has preceded the settings, because that may delete or hide what they publish.
+	PutGrants(ctx context.Context, source *cluster.Bucket) error
 	// ListKeptSettings returns cluster.Replica.KeptSettings.
 	ListKeptSettings(ctx context.Context) ([]string, error)
 }

@@ -179,6 +179,10 @@ func (b *kavrelBucket) PutSettings(ctx context.Context, source *cluster.Bucket) 
 	return b.execute(ctx, &siteapi.Request{Settings: source})
 }
 
+func (b *kavrelBucket) PutGrants(ctx context.Context, source *cluster.Bucket) error {
+	return b.execute(ctx, &siteapi.Request{Settings: source, IncludesGrants: true})
+}
+
 func (b *kavrelBucket) PutCompleteTime(ctx context.Context, completeTime time.Time) error {
 	request := &siteapi.Request{CompleteUnixMilli: new(max(completeTime.UnixMilli(), 0)), Incarnation: b.source.Replication.RemoteIncarnation}
 	response, err := b.call(ctx, request, nil)

@@ -107,14 +107,17 @@ func serveReplica(r *request) error {
 	case call.Delete != nil:
 		err = store.HideVersion(r.ctx, call.Delete)
 	case call.CompleteUnixMilli != nil:
-		err = store.PutCompleteTime(r.ctx, *call.CompleteUnixMilli, call.Incarnation)
+		// A later time may follow the change of a setting that the bucket lacks.
+		if !store.Bucket.Replica.HasDeferredGrants || *call.CompleteUnixMilli == 0 {
+			err = store.PutCompleteTime(r.ctx, *call.CompleteUnixMilli, call.Incarnation)
+		}
 		m := r.server.backend.GetMap()
 		response.Incarnation, response.RecoveryID, response.Term = siteapi.ComputeIncarnation(m, store.Bucket), m.RecoveryID, store.Bucket.Term
 		if err == nil && store.Bucket.Replica.AwaitsComparison && *call.CompleteUnixMilli != 0 && call.Incarnation == response.Incarnation {
 			err = r.recordComparison()
 		}
-	case call.Settings != nil && (call.Settings.Revision > r.bucket.Replica.SettingsRevision || call.Settings.Term > r.bucket.Term || r.bucket.NeedsDelivery()):
-		err = r.adoptSettings(call.Settings)
+	case call.Settings != nil && (siteapi.LacksSettings(r.bucket, call.IncludesGrants, call.Settings) || call.Settings.Term > r.bucket.Term || r.bucket.NeedsDelivery()):
+		err = r.adoptSettings(call.Settings, call.IncludesGrants)
 	case call.Compare != nil:
 		response, err = r.compareVersions(store, call.Compare)
 	case call.List != nil:
@@ -127,7 +130,7 @@ func serveReplica(r *request) error {
 
 func (r *request) storeSiteVersion(store *siteapi.Store, version *siteapi.Version, transfer *object.Transfer) (*object.Transfer, error) {
 	if term := siteapi.GetSequenceTerm(store.Bucket, version.Sequence); term > store.Bucket.Term {
-		if err := r.adoptSettings(&cluster.Bucket{Term: term}); err != nil {
+		if err := r.adoptSettings(&cluster.Bucket{Term: term}, false); err != nil {
 			return nil, err
 		}
 	}
@@ -142,7 +145,7 @@ func (r *request) storeSiteVersion(store *siteapi.Store, version *siteapi.Versio
 	return nil, store.PutVersion(r.ctx, version, nil, nil)
 }
 
-func (r *request) adoptSettings(source *cluster.Bucket) error {
+func (r *request) adoptSettings(source *cluster.Bucket, includesGrants bool) error {
 	if err := r.confirmAccessKey(); err != nil {
 		return err
 	}
@@ -150,7 +153,7 @@ func (r *request) adoptSettings(source *cluster.Bucket) error {
 		if err := r.Reauthorize(bucket); err != nil {
 			return err
 		}
-		return siteapi.AdoptSettings(bucket, bucket.GetGlobalID(r.server.backend.GetMap().ClusterID), source)
+		return siteapi.AdoptSettings(bucket, bucket.GetGlobalID(r.server.backend.GetMap().ClusterID), includesGrants, source)
 	})
 }
 

@@ -64,6 +64,8 @@ type Request struct {
 	Incarnation uint64 `cbor:"10,keyasint,omitempty"`
 	// Transfer makes a Put resumable. It is zero in one without content, whose Response has that for the next.
 	Transfer *object.Transfer `cbor:"11,keyasint,omitzero"`
+	// IncludesGrants, with Settings, means that the replica has every change that has preceded them.
+	IncludesGrants bool `cbor:"12,keyasint,omitempty"`
 }
 
 // Response is the body of a successful call.

@@ -75,11 +75,11 @@ func FuzzVerifyFrames(f *testing.F) {
 func TestSourceSetsNoSettingThatBelongsToTheDestination(t *testing.T) {
 	bucket := &cluster.Bucket{Name: "copy", UndeleteDays: 90, ObjectLock: cluster.ObjectLock{IsEnabled: true}, Replica: &cluster.Replica{Source: "first", Approval: 1, MaxTerm: cluster.MaxSourceTerm}}
 	expected := *bucket
-	require.NoError(t, AdoptSettings(bucket, "second", &cluster.Bucket{
+	require.NoError(t, AdoptSettings(bucket, "second", true, &cluster.Bucket{
 		Name: "photos", Revision: 5, Term: 1 << 30, UndeleteDays: 1, Versioning: cluster.VersioningSuspended, FormerSource: "first",
 		Replication: &cluster.Replication{}, Policy: `["arn:aws:s3:::photos","arn:aws:s3:::photos/*"]`,
 	}))
-	require.NoError(t, AdoptSettings(bucket, "second", &cluster.Bucket{Revision: 4, IsPublicRead: true}))
+	require.NoError(t, AdoptSettings(bucket, "second", true, &cluster.Bucket{Revision: 4, IsPublicRead: true}))
 	expected.Term, expected.Policy = cluster.MaxSourceTerm, `["arn:aws:s3:::copy","arn:aws:s3:::copy/*"]`
 	expected.Replica = &cluster.Replica{Source: "first", Approval: 1, SettingsRevision: 5, MaxTerm: cluster.MaxSourceTerm, SettingDigests: bucket.Replica.SettingDigests}
 	require.Equal(t, &expected, bucket)
@@ -91,6 +91,6 @@ func TestReplicaRenamesEverySpellingOfItsSourceInThePolicy(t *testing.T) {
 	// PHP's json_encode escapes each slash.
 	source.Policy = fmt.Sprintf(template, `"arn:aws:s3:::photos\/a\/*", "arn:aws:s3:::\u0070hotos", "arn:aws:s3:::photos/arn:aws:s3:::photos/*"`)
 	bucket := &cluster.Bucket{Name: "copy", Replica: &cluster.Replica{}}
-	require.NoError(t, AdoptSettings(bucket, "second", source))
+	require.NoError(t, AdoptSettings(bucket, "second", true, source))
 	require.Equal(t, fmt.Sprintf(template, `"arn:aws:s3:::copy/a/*", "arn:aws:s3:::copy", "arn:aws:s3:::copy/arn:aws:s3:::photos/*"`), bucket.Policy)
 }

@@ -8,32 +8,52 @@ import (
 	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
-// restrictingSettings protect the versions that were stored after their change, so a failback must not undo that.
-var restrictingSettings = []struct {
-	name    string
-	extract func(bucket *cluster.Bucket) cluster.Bucket
+// restrictingSetting protects the versions that were stored after its change, so a failback must not undo that.
+type restrictingSetting struct {
+	name string
+	// isAccess means that the setting decides who can read a replica.
+	isAccess bool
+	assign   func(to, from *cluster.Bucket)
 	// restrict adds to bucket what other forbids.
 	restrict func(bucket, other *cluster.Bucket) (isChanged bool)
-}{
-	{"policy-and-acl", func(b *cluster.Bucket) cluster.Bucket {
-		return cluster.Bucket{IsPublicList: b.IsPublicList, IsPublicRead: b.IsPublicRead, Policy: b.Policy, PolicyKind: b.PolicyKind, PublicPrefixes: b.PublicPrefixes}
+}
+
+var restrictingSettings = []restrictingSetting{
+	{"policy-and-acl", true, func(to, from *cluster.Bucket) {
+		to.IsPublicList, to.IsPublicRead, to.Policy, to.PolicyKind, to.PublicPrefixes = from.IsPublicList, from.IsPublicRead, from.Policy, from.PolicyKind, from.PublicPrefixes
 	}, func(bucket, other *cluster.Bucket) bool {
 		isRevoked := policy.RestrictGrants(bucket, other)
 		return policy.RestrictStatements(bucket, other) || isRevoked
 	}},
-	{"public-access-block-and-ownership", func(b *cluster.Bucket) cluster.Bucket {
-		return cluster.Bucket{PublicAccessBlock: b.PublicAccessBlock, ObjectOwnership: b.ObjectOwnership}
+	{"public-access-block-and-ownership", true, func(to, from *cluster.Bucket) {
+		to.PublicAccessBlock, to.ObjectOwnership = from.PublicAccessBlock, from.ObjectOwnership
 	}, (*cluster.Bucket).MergeAccessBlock},
-	{"lifecycle", func(b *cluster.Bucket) cluster.Bucket {
-		return cluster.Bucket{LifecycleRules: b.LifecycleRules}
+	{"lifecycle", false, func(to, from *cluster.Bucket) {
+		to.LifecycleRules = from.LifecycleRules
 	}, func(bucket, other *cluster.Bucket) bool { return len(bucket.DisableRulesAbsentFrom(other)) > 0 }},
+}
+
+// encode returns a record with only this setting of bucket.
+func (s *restrictingSetting) encode(bucket *cluster.Bucket) []byte {
+	record := &cluster.Bucket{}
+	s.assign(record, bucket)
+	return codec.Marshal(record)
+}
+
+// merge is restrict, but takes the setting of other as it is if that allows nothing more than bucket.
+func (s *restrictingSetting) merge(bucket, other *cluster.Bucket) (isChanged bool) {
+	isOtherStricter := s.isAccess && !s.restrict(new(*other), bucket)
+	if isChanged = s.restrict(bucket, other); isChanged && isOtherStricter {
+		s.assign(bucket, other)
+	}
+	return isChanged
 }
 
 // findUnreplicatedSettings returns the cluster.Replica.OwnSettings of bucket, whose former replica has replicatedDigests.
 func findUnreplicatedSettings(bucket *cluster.Bucket, replicatedDigests map[string]uint64) map[string][]byte {
 	settings := map[string][]byte{}
 	for _, setting := range restrictingSettings {
-		if encoded := codec.Marshal(new(setting.extract(bucket))); xxh3.Hash(encoded) != replicatedDigests[setting.name] {
+		if encoded := setting.encode(bucket); xxh3.Hash(encoded) != replicatedDigests[setting.name] {
 			settings[setting.name] = encoded
 		}
 	}
@@ -45,7 +65,7 @@ func restrictSettings(bucket, source *cluster.Bucket) error {
 	replica := bucket.Replica
 	replica.SettingDigests, replica.KeptSettings = map[string]uint64{}, nil
 	for _, setting := range restrictingSettings {
-		replica.SettingDigests[setting.name] = xxh3.Hash(codec.Marshal(new(setting.extract(source))))
+		replica.SettingDigests[setting.name] = xxh3.Hash(setting.encode(source))
 		encoded, own := replica.OwnSettings[setting.name], &cluster.Bucket{}
 		if encoded == nil {
 			continue
@@ -53,9 +73,18 @@ func restrictSettings(bucket, source *cluster.Bucket) error {
 		if err := codec.Unmarshal(encoded, own); err != nil {
 			return err
 		}
-		if setting.restrict(bucket, own) {
+		if setting.merge(bucket, own) {
 			replica.KeptSettings = append(replica.KeptSettings, setting.name)
 		}
 	}
 	return nil
+}
+
+// deferGrants limits the access to bucket, which has adopted new settings, to what its previous record allows too.
+func deferGrants(bucket, previous *cluster.Bucket) {
+	for _, setting := range restrictingSettings {
+		if setting.isAccess && setting.merge(bucket, previous) {
+			bucket.Replica.HasDeferredGrants = true
+		}
+	}
 }

@@ -17,19 +17,19 @@ func TestFormerSourceKeepsEachUnreplicatedRestriction(t *testing.T) {
 		first := &cluster.Bucket{Revision: 1, Versioning: cluster.VersioningEnabled, IsPublicList: true, LifecycleRules: []cluster.LifecycleRule{{ID: "rule", IsEnabled: true, ExpirationDays: 1}}}
 		second, rebuilt := &cluster.Bucket{Revision: 1, Versioning: cluster.VersioningEnabled}, &cluster.Bucket{Versioning: cluster.VersioningEnabled}
 		require.NoError(t, Approve(second, "first", 0))
-		require.NoError(t, AdoptSettings(second, "second", first))
+		require.NoError(t, AdoptSettings(second, "second", true, first))
 		require.NoError(t, Promote(second))
 		restrict(first)
 		expected := *first
 		require.NoError(t, Approve(first, "second", second.Term))
-		require.NoError(t, AdoptSettings(first, "first", second))
+		require.NoError(t, AdoptSettings(first, "first", true, second))
 		require.Equal(t, []string{name}, first.Replica.KeptSettings)
 		for _, setting := range restrictingSettings {
-			require.Equal(t, setting.extract(&expected), setting.extract(first), name)
+			require.Equal(t, setting.encode(&expected), setting.encode(first), name)
 		}
 
 		require.NoError(t, Approve(rebuilt, "second", second.Term))
-		require.NoError(t, AdoptSettings(rebuilt, "rebuilt", second))
+		require.NoError(t, AdoptSettings(rebuilt, "rebuilt", true, second))
 		require.Empty(t, rebuilt.Replica.KeptSettings)
 	}
 }

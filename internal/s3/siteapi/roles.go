@@ -96,16 +96,16 @@ func ApproveIfSafe(bucket *cluster.Bucket, ownID string, isEmpty bool, source st
 
 // AdoptSettings gives a replica the settings of its source, unless it has newer ones. The undelete period, the quota
 // and the notifications belong to each site. If bucket, whose global ID is ownID, is the former source of source,
-// it keeps the restrictions that it has not replicated.
-func AdoptSettings(bucket *cluster.Bucket, ownID string, source *cluster.Bucket) error {
-	if err := adoptTerm(bucket, source.Term); err != nil || source.Revision <= bucket.Replica.SettingsRevision {
+// it keeps the restrictions that it has not replicated. Unless includesGrants, only its first settings allow any new access.
+func AdoptSettings(bucket *cluster.Bucket, ownID string, includesGrants bool, source *cluster.Bucket) error {
+	if err := adoptTerm(bucket, source.Term); err != nil || !LacksSettings(bucket, includesGrants, source) {
 		return err
 	}
-	replica := *bucket.Replica
+	previous, replica := *bucket, *bucket.Replica
 	if replica.SettingsRevision == 0 && source.FormerSource == ownID {
 		replica.OwnSettings = findUnreplicatedSettings(bucket, source.FormerSettingDigests)
 	}
-	replica.SettingsRevision, bucket.Replica = source.Revision, &replica
+	replica.SettingsRevision, replica.HasDeferredGrants, bucket.Replica = source.Revision, false, &replica
 	if source.ObjectLock.IsEnabled {
 		bucket.ObjectLock = source.ObjectLock
 	}
@@ -115,7 +115,19 @@ func AdoptSettings(bucket *cluster.Bucket, ownID string, source *cluster.Bucket)
 	bucket.HasPublicObjects = bucket.HasPublicObjects || source.HasPublicObjects
 	bucket.PublicAccessBlock, bucket.ObjectOwnership = source.PublicAccessBlock, source.ObjectOwnership
 	bucket.EncryptsByDefault, bucket.HasBucketKey = source.EncryptsByDefault, source.HasBucketKey
-	return restrictSettings(bucket, source)
+	if err := restrictSettings(bucket, source); err != nil {
+		return err
+	}
+	if !includesGrants && previous.Replica.SettingsRevision != 0 {
+		deferGrants(bucket, &previous)
+	}
+	return nil
+}
+
+// LacksSettings reports whether AdoptSettings would take more than the term of source.
+func LacksSettings(bucket *cluster.Bucket, includesGrants bool, source *cluster.Bucket) bool {
+	replica := bucket.Replica
+	return source.Revision > replica.SettingsRevision || source.Revision == replica.SettingsRevision && includesGrants && replica.HasDeferredGrants
 }
 
 // Promote makes bucket writable. It then refuses its source, and its next versions sort above all that the source has
