@@ -310,6 +310,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The documented backup silently omitted keys that rclone confuses](bug-backup-omits-colliding-keys.md)
 - [A backup to a file system silently dropped keys with an empty path segment](bug-backup-to-file-system-drops-keys.md)
 - [The documented restore returned deleted objects, and a remote could merge keys](bug-restore-returns-deleted-objects.md)
+- [The documented restore did not return objects that the backup had accepted](bug-restore-omits-accepted-objects.md)
+- [A bucket's own restrictions refused its restore](bug-restore-fails-under-restrictions.md)
 - [The list of lost objects waited for each shard](bug-list-of-lost-objects-times-out.md)
 - [The procedure for replicas that differ could wait for ever](bug-mismatch-procedure-never-ends.md)
 - [Recoveries and membership changes beside wrong rows](bug-recovery-of-wrong-rows.md)

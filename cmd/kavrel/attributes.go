@@ -58,7 +58,7 @@ type saveAttributesCommand struct {
 }
 
 func (*saveAttributesCommand) Help() string {
-	return formatHelp("Saves what a copy of the objects lacks: the bucket's ACL and policy, and each object's ACL, metadata, tags, retention and legal hold.",
+	return formatHelp("Saves what a copy of the objects lacks: the bucket's ACL and policy, and each object's ACL, metadata, storage class, tags, retention and legal hold.",
 		"kavrel bucket save-attributes photos photos.jsonl")
 }
 
@@ -92,7 +92,7 @@ type listSavedKeysCommand struct {
 	Name       string `arg:"" help:"Name of the bucket."`
 	File       string `arg:"" help:"File with the attributes."`
 	KeyFile    string `arg:"" help:"File to write for rclone's --files-from-raw."`
-	FilterFile string `arg:"" help:"File to write for rclone's --filter-from, with the keys that begin or end with a slash."`
+	FilterFile string `arg:"" help:"File to write for rclone's --filter-from, with the keys that have an empty path segment or large metadata."`
 }
 
 func (*listSavedKeysCommand) Help() string {

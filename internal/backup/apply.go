@@ -2,12 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // applyAttributes gives the object current, which has the data of saved, its saved attributes. It never removes the
@@ -21,7 +23,7 @@ func (b *Bucket) applyAttributes(ctx context.Context, current, saved *record) (p
 			_, _, err = b.sendWithHeader(ctx, http.MethodPut, saved.Key, query, document, header)
 		}
 	}
-	if !current.hasMetadata(saved.Metadata) {
+	if !current.hasMetadata(saved.Metadata) || current.StorageClass != saved.StorageClass || saved.Encryption != "" && current.Encryption == "" {
 		if saved.ACL == privateACL {
 			// A versioned bucket keeps the source of the copy.
 			if putAttribute(aclQuery+privateACL, "", http.Header{}); err != nil {
@@ -59,8 +61,12 @@ func (b *Bucket) applyAttributes(ctx context.Context, current, saved *record) (p
 	case saved.ACL == current.ACL:
 	case current.ACL == privateACL || saved.ACL == inheritedACL:
 		problems = append(problems, fmt.Sprintf("keeps the ACL %s, but was saved with the ACL %s", current.ACL, saved.ACL))
-	default:
+	case err == nil:
+		// A public access block answers 403, and the object ownership 400.
 		putAttribute(aclQuery+saved.ACL, "", http.Header{})
+		if saved.ACL == publicReadACL && (errors.Is(err, object.ErrAccessDenied) || hasStatus(err, http.StatusBadRequest)) {
+			problems, err = append(problems, fmt.Sprintf("lacks its saved ACL %s: %v", saved.ACL, err)), nil
+		}
 	}
 	return strings.Join(problems, "; "), err
 }

@@ -44,6 +44,8 @@ type Bucket struct {
 	ReportProblem func(key, problem string)
 	// isReadOnly makes each PUT fail with errReadOnly.
 	isReadOnly bool
+	// bypassedRestrictions, unless empty, is the value of bypassHeader in each request.
+	bypassedRestrictions string
 }
 
 // sendRequest sends an idempotent request for key, or for the bucket if key is empty, and repeats it after a 503.
@@ -73,6 +75,9 @@ func (b *Bucket) sendAttempt(ctx context.Context, method, target, body string, h
 	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(body))
 	if err == nil {
 		maps.Copy(request.Header, header)
+		if b.bypassedRestrictions != "" {
+			request.Header.Set(bypassHeader, b.bypassedRestrictions)
+		}
 		err = b.Signer.Sign(request, sigv4.HashPayload([]byte(body)), time.Now())
 	}
 	if err != nil {

@@ -1,5 +1,5 @@
 // Package backup saves and restores what a copy of a bucket's objects lacks: public access, and each object's ACL,
-// metadata, tags, retention and legal hold. It is a client of the S3 API.
+// metadata, storage class, tags, retention and legal hold. It is a client of the S3 API.
 package backup
 
 import (
@@ -30,6 +30,7 @@ type fileHeader struct {
 	Format int    `json:"attributes_format"`
 	Bucket string `json:"bucket"`
 	bucketAccess
+	accessBlock
 }
 
 // bucketAccess is zero for a private bucket.
@@ -60,6 +61,12 @@ type record struct {
 	PartSizes []int64 `json:"part_sizes,omitempty"`
 	// Metadata holds the content headers and the user metadata by header name.
 	Metadata map[string]string `json:"metadata,omitempty" xml:"-"`
+	// StorageClass is empty for STANDARD.
+	StorageClass string `json:"storage_class,omitempty" xml:"-"`
+	// Encryption is the value of encryptionHeader.
+	Encryption string `json:"encryption,omitempty"`
+	// isVersioned means that a copy of the object onto itself adds a version.
+	isVersioned bool
 	// Tagging is the XML document.
 	Tagging       string    `json:"tagging,omitempty"`
 	RetentionMode string    `json:"retention_mode,omitempty"`
@@ -73,6 +80,8 @@ func (r *record) isOmittedByRclone() bool {
 	segments := strings.Split(r.Key, "/")
 	return r.Size == 0 && strings.HasSuffix(r.Key, "/") || strings.Trim(r.Key, "/") == "" || slices.Contains(segments, ".") || slices.Contains(segments, "..")
 }
+
+func (r *record) hasEmptySegment() bool { return slices.Contains(strings.Split(r.Key, "/"), "") }
 
 // fileReader joins the records of a file with keys that arrive in ascending order.
 type fileReader struct {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,28 +10,40 @@ import (
 	"unicode"
 )
 
+// maxRuleBytes keeps a rule with one more key below rclone's limit of 64 KiB for a line.
+const maxRuleBytes = 32 << 10
+
 // ListSavedKeys writes the keys in the output of Save in the two forms that limit rclone to them, and returns their number.
-// keyOutput is for --files-from-raw, which trims slashes. So a key that begins or ends with one goes to
-// filterOutput instead, as a rule for --filter-from. Keys that rclone never copies are omitted.
+// keyOutput is for a copy with --metadata and --files-from-raw, which cleans paths. So a key with an empty path segment or with large
+// metadata goes to filterOutput instead, for a copy with --filter-from and without --metadata. Keys that rclone never copies are omitted.
 func ListSavedKeys(input io.Reader, bucketName string, keyOutput, filterOutput io.Writer) (keyCount int, err error) {
 	file, err := newFileReader(input, bucketName)
 	if err != nil {
 		return 0, err
 	}
 	keys, rules := bufio.NewWriter(keyOutput), bufio.NewWriter(filterOutput)
+	// rclone tries each rule on each key, so one rule has many keys. They are sorted, and its matcher merges their common prefixes.
+	var patterns []byte
+	writeRule := func() (err error) {
+		if len(patterns) > 0 {
+			_, err = fmt.Fprintf(rules, "+ /{{%s}}\n", patterns[1:])
+		}
+		patterns = patterns[:0]
+		return err
+	}
 	file.handleUnmatched = func(saved *record) (err error) {
 		if saved.isOmittedByRclone() {
 			return nil
 		}
 		keyCount++
-		if path := encodeRclonePath(saved.Key); strings.Trim(path, "/") == path {
+		if path := encodeRclonePath(saved.Key); !saved.hasEmptySegment() && !saved.hasLargeMetadata() {
 			_, err = fmt.Fprintln(keys, path)
-		} else {
-			_, err = fmt.Fprintf(rules, "+ /{{%s}}\n", quoteRcloneRegexp(path))
+		} else if patterns = append(patterns, "|"+quoteRcloneRegexp(path)...); len(patterns) > maxRuleBytes {
+			err = writeRule()
 		}
 		return err
 	}
-	if err := file.skipRemainder(); err != nil {
+	if err := cmp.Or(file.skipRemainder(), writeRule()); err != nil {
 		return 0, err
 	}
 	_, err = fmt.Fprintln(rules, "- **")

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,14 +48,15 @@ func (b *Bucket) Restore(ctx context.Context, input io.Reader, allowsMissing boo
 	if err != nil {
 		return nil, err
 	}
-	access, err := b.getAccess(ctx)
+	r := &restorer{Bucket: *b, result: RestoreResult{IsPublic: file.header.hasGrants(b.Name)}}
+	r.bypassedRestrictions = "policy,quota"
+	access, err := r.getAccess(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r := &restorer{Bucket: *b, result: RestoreResult{IsPublic: file.header.bucketAccess != bucketAccess{}}}
-	if r.isReadOnly = access != (bucketAccess{}); r.isReadOnly && access != file.header.bucketAccess {
+	if r.isReadOnly = access.hasGrants(b.Name); r.isReadOnly && access != file.header.bucketAccess {
 		err = errReadOnly
-	} else {
+	} else if err = cmp.Or(access.checkDenies(file.header.bucketAccess, b.Name), r.bypassSavedAccessBlock(ctx, file.header.accessBlock)); err == nil {
 		err = r.restoreObjects(ctx, file)
 	}
 	switch result := r.result; {
@@ -66,7 +68,7 @@ func (b *Bucket) Restore(ctx context.Context, input io.Reader, allowsMissing boo
 		return nil, fmt.Errorf("of the saved objects, %d are missing, %d have other data and %d lack an attribute, so the public access of bucket %q "+
 			"is unchanged; finish the copy, or pass --allow-missing", result.MissingCount, result.ChangedCount, result.PartialCount, b.Name)
 	case !r.isReadOnly:
-		if err := b.putAccess(ctx, file.header.bucketAccess); err != nil {
+		if err := r.putAccess(ctx, file.header.bucketAccess); err != nil {
 			return nil, fmt.Errorf("the objects are restored, but it is unknown whether bucket %q became public; repeat the command: %w", b.Name, err)
 		}
 	}

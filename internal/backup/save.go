@@ -35,6 +35,9 @@ type SaveResult struct {
 
 // Save writes the bucket's public access and the attributes of its current versions to output.
 func (b *Bucket) Save(ctx context.Context, output io.Writer, options SaveOptions) (_ *SaveResult, err error) {
+	// A node omits the tags and locks that a policy hides, without an error.
+	b = new(*b)
+	b.bypassedRestrictions = "policy"
 	result, omissions := &SaveResult{}, omissionFinder{hasS3Remote: options.HasS3Remote, collisions: collisionFinder{bucket: b}}
 	if !options.HasS3Remote && !options.HasCaseSensitiveRemote {
 		if omissions.foldedNames, err = newFoldedNameIndex(options.TemporaryDirectory); err != nil {
@@ -44,9 +47,12 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer, options SaveOptions
 	}
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
-	access, err := b.getAccess(ctx)
+	header := fileHeader{Format: fileFormat, Bucket: b.Name}
+	if header.bucketAccess, err = b.getAccess(ctx); err == nil {
+		header.accessBlock, err = b.getAccessBlock(ctx)
+	}
 	if err == nil {
-		err = encoder.Encode(fileHeader{fileFormat, b.Name, access})
+		err = encoder.Encode(header)
 	}
 	if err != nil {
 		return nil, err
@@ -81,7 +87,7 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer, options SaveOptions
 	switch finalAccess, err := b.getAccess(ctx); {
 	case err != nil:
 		return nil, err
-	case finalAccess != access:
+	case finalAccess != header.bucketAccess:
 		return nil, fmt.Errorf("the ACL or policy of bucket %q changed meanwhile; repeat the command", b.Name)
 	}
 	return result, encoder.Encode(record{IsEnd: true})
@@ -106,7 +112,7 @@ func (f *omissionFinder) describeOmission(ctx context.Context, saved *record) (s
 		return `has the path segment "." or "..", or only slashes, so rclone omits it`, nil
 	case strings.ContainsAny(saved.Key, "\x00\u201b"):
 		return "has the character U+0000 or U+201B, which rclone cannot represent in a name", nil
-	case !f.hasS3Remote && !saved.isOmittedByRclone() && slices.Contains(strings.Split(saved.Key, "/"), ""):
+	case !f.hasS3Remote && !saved.isOmittedByRclone() && saved.hasEmptySegment():
 		return "has an empty path segment, so a file system stores it under another key, which may replace that object; pass --s3-remote if the copy goes to an S3 bucket", nil
 	case f.foldedNames == nil || saved.isOmittedByRclone():
 		return "", nil
@@ -157,6 +163,8 @@ func (b *Bucket) readRecord(ctx context.Context, key string) (*record, error) {
 	result := &record{
 		Key: key, ETag: header.Get("ETag"), ACL: header.Get("X-Kavrel-Acl"), Metadata: extractMetadata(header),
 		RetentionMode: header.Get("X-Amz-Object-Lock-Mode"), HasLegalHold: header.Get("X-Amz-Object-Lock-Legal-Hold") == "ON",
+		StorageClass: header.Get(storageClassHeader), Encryption: header.Get(encryptionHeader),
+		isVersioned: !slices.Contains([]string{"", "null"}, header.Get("X-Amz-Version-Id")),
 	}
 	if !isKnownACL(result.ACL) {
 		return nil, fmt.Errorf("a node returned the unknown ACL %q for key %q; expected nodes of this release", result.ACL, key)

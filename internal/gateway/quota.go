@@ -215,7 +215,7 @@ func (r *countingReader) Read(buffer []byte) (int, error) {
 
 // reserveQuota admits body before its first byte. If its size is unknown, it wraps its reader for confirmQuota.
 func (u *upload) reserveQuota(ctx context.Context, body *object.Body) (err error) {
-	if !u.bucket.Quota.IsCounted {
+	if !u.bucket.Quota.IsCounted || body.BypassesQuota {
 		return nil
 	}
 	size := body.Transfer.Offset + body.Size

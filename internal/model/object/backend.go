@@ -56,6 +56,8 @@ type Body struct {
 	ExpectedMD5 []byte
 	// SessionQuotaBytes, unless zero, limits the top-level prefix of the key, or the bucket if the key has none.
 	SessionQuotaBytes int64
+	// BypassesQuota admits the body regardless of the bucket's quota.
+	BypassesQuota bool
 	// IsCopy means that the data comes from another object, so it may differ between the attempts of one call.
 	IsCopy bool
 	// Source, unless nil, replaces Reader in a Put that is a copy. The Put has its ETag, Checksum and Parts already.

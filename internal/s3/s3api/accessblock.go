@@ -40,8 +40,9 @@ type ownershipControls struct {
 func (*ownershipControls) listRootNames() []string { return []string{"OwnershipControls"} }
 
 // checkPublicACLAllowed returns the refusal of a new public ACL for bucket or one of its objects.
-func checkPublicACLAllowed(bucket *cluster.Bucket) *object.Error {
+func (r *request) checkPublicACLAllowed(bucket *cluster.Bucket) *object.Error {
 	switch {
+	case r.bypassesRestriction(accessBlockRestriction):
 	case bucket.PublicAccessBlock.BlocksPublicACLs:
 		return object.ErrAccessDenied.WithMessage("The bucket's public access block has BlockPublicAcls.")
 	case bucket.ObjectOwnership == cluster.OwnerEnforced:

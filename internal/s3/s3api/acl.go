@@ -202,7 +202,7 @@ func (r *request) setBucketACL(bucket *cluster.Bucket, acl string) error {
 			acl = publicObjectsACL
 		}
 	}
-	if refusal := checkPublicACLAllowed(bucket); refusal != nil && (acl == publicListACL || acl == publicObjectsACL) {
+	if refusal := r.checkPublicACLAllowed(bucket); refusal != nil && (acl == publicListACL || acl == publicObjectsACL) {
 		return r.refuseAttempt(refusal)
 	}
 	bucket.IsPublicList, bucket.IsPublicRead = acl == publicListACL, acl == publicObjectsACL

@@ -24,7 +24,10 @@ func (r *request) authorize(action policy.Action, resource policy.Resource) poli
 }
 
 func (r *request) authorizePrincipal(principal policy.Principal, action policy.Action, resource policy.Resource) policy.Decision {
-	if resource.Policy = r.server.policies.GetBucketPolicy(resource.Bucket); cmp.Or(resource.Policy, principal.KeyPolicy, principal.SessionPolicy) != nil {
+	if resource.Policy = r.server.policies.GetBucketPolicy(resource.Bucket); resource.Policy != nil && principal.IsRoot && r.bypassesRestriction(policyRestriction) {
+		resource.Policy = nil
+	}
+	if cmp.Or(resource.Policy, principal.KeyPolicy, principal.SessionPolicy) != nil {
 		principal.Request = &policy.Request{
 			SourceIP: r.getClientAddress(), IsTLS: r.isClientOverTLS(), Time: r.startTime, Header: r.http.Header, Arguments: r.http.Header,
 			ContinuesUpload: r.route.selector == "uploadId" && r.route.action == policy.PutObject, LookUpParameter: r.query.Lookup,

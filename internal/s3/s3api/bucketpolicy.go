@@ -49,7 +49,7 @@ func putBucketPolicy(r *request) error {
 		return err
 	}
 	return r.updateBucket(http.StatusNoContent, func(bucket *cluster.Bucket) error {
-		if document.StoreIn(bucket, string(data)); bucket.HasPublicPolicy() && bucket.PublicAccessBlock.BlocksPublicPolicy {
+		if document.StoreIn(bucket, string(data)); bucket.HasPublicPolicy() && bucket.PublicAccessBlock.BlocksPublicPolicy && !r.bypassesRestriction(accessBlockRestriction) {
 			return r.refuseAttempt(object.ErrAccessDenied.WithMessage("The policy is public, and the bucket's public access block has BlockPublicPolicy."))
 		}
 		if bucket.PolicyKind != cluster.PrefixPolicy {

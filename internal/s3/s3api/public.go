@@ -26,7 +26,7 @@ func (r *request) isPublic(version *object.Version) bool {
 // authorizePublicRead returns the refusal of the ACL public-read for r.key.
 func (r *request) authorizePublicRead() error {
 	return cmp.Or(r.requireRight(policy.PublishObject), r.requireOfBucket(func(bucket *cluster.Bucket) error {
-		if refusal := checkPublicACLAllowed(bucket); refusal != nil {
+		if refusal := r.checkPublicACLAllowed(bucket); refusal != nil {
 			return r.refuseAttempt(refusal)
 		}
 		return nil
@@ -35,7 +35,7 @@ func (r *request) authorizePublicRead() error {
 
 // authorizeUploadACL keeps a caller who may not publish from adding data to a public multipart upload, or completing it.
 func (r *request) authorizeUploadACL(id object.UploadID) error {
-	if checkPublicACLAllowed(r.bucket) == nil && r.hasRight(policy.PublishObject) {
+	if r.checkPublicACLAllowed(r.bucket) == nil && r.hasRight(policy.PublishObject) {
 		return nil
 	}
 	if !r.bucket.HasPublicObjects {
