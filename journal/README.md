@@ -321,6 +321,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [An import from MinIO omitted the rest of a bucket](bug-import-omits-the-rest-of-a-bucket.md)
 - [An import published objects whose ACLs were disabled](bug-import-publishes-disabled-acls.md)
 - [An import dropped the locks that its key could not read](bug-import-drops-unreadable-locks.md)
+- [A repeated import failed for good, or left a deleted object current](bug-repeated-import-misorders-versions.md)
+- [Another store kept a key current whose last version was deleted](bug-replica-keeps-a-deleted-key-current.md)
+- [A lifecycle rule's marker hid a version of the next import](bug-expiration-hides-an-imported-version.md)
 - [A promotion did not fence a failing source, and kept its grant of anonymous deletion](bug-promotion-left-two-ways-to-lose-data.md)
 - [An empty replica was reported as complete](bug-rebuilt-replica-reported-complete.md)
 - [An alias passed a Deny on a storage class](bug-class-alias-passes-deny.md)

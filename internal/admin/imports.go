@@ -122,6 +122,9 @@ func (s *Server) ImportPage(ctx context.Context, request *adminapi.BucketImport)
 	startListing := func(startAfter string) {
 		listings.Go(func() {
 			next, listErr = listImportPage(ctx, source, request.Prefix, startAfter, importBatchSize*len(nodes))
+			if listErr == nil {
+				listErr = (&importer.Importer{Gateway: s.config.Gateway, Bucket: bucket}).AlignSequences(ctx, request.Prefix, startAfter, next)
+			}
 		})
 	}
 	var total importer.Outcome
@@ -130,7 +133,7 @@ func (s *Server) ImportPage(ctx context.Context, request *adminapi.BucketImport)
 	for startTime := time.Now(); lastKey == "" || time.Since(startTime) < pipelineDuration; {
 		if listings.Wait(); listErr != nil && lastKey == "" {
 			return nil, listErr
-		} else if len(next) == 0 {
+		} else if listErr != nil || len(next) == 0 {
 			// The next call repeats a failed listing.
 			break
 		}

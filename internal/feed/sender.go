@@ -118,6 +118,7 @@ func (r *sender) deliverEvent(ctx context.Context, event *object.FeedEvent) erro
 	}
 	name := object.VersionName{Key: event.Key, Sequence: event.Sequence}
 	version, stamp, err := r.feed.ReadVersion(r.queue.ID, name)
+	deleteVersion := func(ctx context.Context, _ func()) error { return remote.DeleteVersion(ctx, name, stamp) }
 	// The absence of a version may be a loss. If it is a deletion, that has its own event.
 	switch {
 	case err != nil:
@@ -128,9 +129,11 @@ func (r *sender) deliverEvent(ctx context.Context, event *object.FeedEvent) erro
 		// Such a destination keeps the version, so the one that has become current in its place must arrive again.
 		if version, _, err = r.feed.ReadVersion(r.queue.ID, object.VersionName{Key: event.Key}); version != nil && version.Sequence < event.Sequence {
 			err = r.sendVersion(ctx, remote, bucket, event, version)
+		} else if version == nil && err == nil {
+			err = remote.call(ctx, stallTimeout, deleteVersion)
 		}
 	case event.Kind.IsDeletion():
-		err = remote.call(ctx, stallTimeout, func(ctx context.Context, _ func()) error { return remote.DeleteVersion(ctx, name, stamp) })
+		err = remote.call(ctx, stallTimeout, deleteVersion)
 	}
 	if ctx.Err() == nil {
 		r.service.metrics.replicationCalls.WithLabelValues(bucket.Replication.Remote, formatResult(err)).Inc()

@@ -63,6 +63,9 @@ func (t *transaction) deleteCurrent(n name, current *versionRow, bypassesGoverna
 	}
 	marker := &versionRow{}
 	marker.IsDeleteMarker = true
+	if t.command.Expire != nil && t.state.Version >= cluster.Version5 {
+		marker.ExpiredSequence = current.Sequence
+	}
 	t.addVersion(write, marker)
 	return object.DeleteResult{VersionID: marker.GetVersionID(), IsDeleteMarker: true}
 }

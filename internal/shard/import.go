@@ -145,10 +145,24 @@ func (t *transaction) findReplacedNull(operation *object.Import) (replaced *vers
 	if replaced != nil && (!replaced.IsImported || replaced.Sequence > incoming.Sequence || !replaced.Attributes.Lock.AllowsDeletion(t.getReachedUnixMilli(), false)) {
 		return nil, object.ErrVersionConflict.WithMessage("The key has another null version, which is newer, locked or not imported.")
 	}
-	if current := t.findByID(t.name, 0); current != nil && !current.IsImported && current.Sequence < incoming.Sequence && current.GetCommitUnixMilli() > incoming.GetCommitUnixMilli() {
-		return nil, object.ErrVersionConflict.WithMessage("The version would become current in place of a newer one that preceded the import.")
+	return replaced, checkImportOrder(incoming, t.findByID(t.name, 0))
+}
+
+// checkImportOrder refuses a version of an operator's import if the wrong one of it and current, which may be nil, would be current.
+func checkImportOrder(incoming *object.Version, current *versionRow) *object.Error {
+	switch {
+	case current == nil:
+	case current.Sequence < incoming.Sequence:
+		if !current.IsImported && current.GetCommitUnixMilli() > incoming.GetCommitUnixMilli() {
+			return object.ErrVersionConflict.WithMessage("The version would become current in place of a newer one that preceded the import.")
+		}
+	case incoming.IsNoncurrent || incoming.IsDeleteMarker == current.IsDeleteMarker:
+	case current.ExpiredSequence != 0 && current.ExpiredSequence < incoming.Sequence:
+		return object.ErrVersionConflict.WithMessage("A lifecycle rule has expired an older version, and its delete marker would hide this one. Delete the marker with version ID %s.", current.GetVersionID())
+	case incoming.IsDeleteMarker && current.IsImported && current.GetCommitUnixMilli() < incoming.GetCommitUnixMilli():
+		return object.ErrVersionConflict.WithMessage("The delete marker would sort below an older imported version. Delete the key here.")
 	}
-	return replaced, nil
+	return nil
 }
 
 // insertVersion adds row at the position of its sequence. If row is a null version, n has no other.

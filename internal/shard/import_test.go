@@ -209,3 +209,38 @@ func TestOperatorsImportSparesTheVersionsOfClients(t *testing.T) {
 	require.ErrorIs(t, f.sendImport(operation, true), object.ErrVersionConflict)
 	require.EqualValues(t, 1, f.get(importedKey, 0).Version.Size)
 }
+
+func newOperatorImport(sequence object.Sequence, isDeleteMarker bool) *object.Import {
+	operation := newImport(sequence, 0)
+	if operation.Stamp = (object.Stamp{}); isDeleteMarker {
+		operation.Version.Summary = object.Summary{Sequence: sequence, ModifiedUnixMilli: 2000, HasVersionID: true, IsDeleteMarker: true}
+	}
+	return operation
+}
+
+func TestImportRefusesAVersionThatAnExpirationWouldHide(t *testing.T) {
+	f := newFixture(t)
+	f.setVersioning(cluster.VersioningEnabled)
+	require.Nil(t, f.sendImport(newOperatorImport(10, false), true))
+	f.run("", object.Command{Expire: &object.Expire{Versions: []object.ExpiredVersion{{Key: importedKey, Sequence: 10, Revision: 1}}}})
+	markerID := object.VersionID(f.listSequences()[0])
+	require.ErrorContains(t, f.sendImport(newOperatorImport(20, false), true), markerID.String())
+
+	f.delete(importedKey, 10)
+	require.Nil(t, f.sendImport(newOperatorImport(10, false), true), "the expired version returns as noncurrent")
+	f.delete(importedKey, markerID)
+	require.Nil(t, f.sendImport(newOperatorImport(20, false), true))
+	require.Equal(t, []object.Sequence{20, 10}, f.listSequences())
+
+	f.delete(importedKey, 0)
+	require.Nil(t, f.sendImport(newOperatorImport(30, false), true), "a client's delete marker stays current")
+}
+
+func TestImportRefusesACurrentDeleteMarkerBelowAnOlderVersion(t *testing.T) {
+	f := newFixture(t)
+	f.setVersioning(cluster.VersioningEnabled)
+	require.Nil(t, f.sendImport(newOperatorImport(10, false), true))
+	require.ErrorIs(t, f.sendImport(newOperatorImport(2, true), false), object.ErrVersionConflict)
+	f.delete(importedKey, 0)
+	require.Nil(t, f.sendImport(newOperatorImport(2, true), false))
+}

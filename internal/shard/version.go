@@ -33,6 +33,8 @@ type versionRow struct {
 	// Updates need cluster.Version5. DeletionTerm, in the same unit, is set in the tombstone of an unreplicated deletion.
 	Updates      object.UpdateTerms `cbor:"226,keyasint,omitzero"`
 	DeletionTerm uint32             `cbor:"227,keyasint,omitempty"`
+	// ExpiredSequence, in a lifecycle rule's delete marker, is that of the version which has expired. It needs cluster.Version5.
+	ExpiredSequence object.Sequence `cbor:"228,keyasint,omitempty"`
 }
 
 func (r *versionRow) isInHistory() bool { return r.IsNoncurrent || r.IsDeleteMarker }

@@ -134,3 +134,33 @@ func TestImportPublishesNoBlockedACL(t *testing.T) {
 	current.runCommands(runImport)
 	require.Equal(t, http.StatusOK, getAnonymousStatus())
 }
+
+func TestRepeatedImportDeletesAKeyWhoseVersionsHaveExpired(t *testing.T) {
+	t.Parallel()
+	other, s := startMinIO(t), startSite(t, t.TempDir())
+	other.createLockedBucket()
+	versionID := other.putText("key", "text")
+	imported := s.importBucket(other.target)
+	other.remove("key", "")
+	other.remove("key", versionID)
+	s.runCommands("kavrel bucket import photos --remote other")
+	require.Equal(t, "absent", imported.describeVersion("key", ""))
+}
+
+func TestRepeatedImportOfAReplicaFollowsDeletions(t *testing.T) {
+	t.Parallel()
+	other, s := startMinIO(t), startSite(t, t.TempDir())
+	source, restored := openVersionedStore(s.target), openVersionedStore(s.target)
+	restored.bucket = "restored"
+	source.createLockedBucket()
+	other.createLockedBucket()
+	s.addRemote(other.target)
+	s.runCommands("kavrel replication add photos --remote other")
+	removeNewest := func() { source.remove("key", source.listVersions("key")[0].VersionID) }
+	addMarker, addVersion := func() { source.remove("key", "") }, func() { source.putText("key", "text") }
+	for index, change := range []func(){addVersion, addMarker, removeNewest, addMarker, removeNewest, removeNewest, addVersion} {
+		change()
+		s.runCommands("kavrel replication wait photos --timeout 2m", "kavrel bucket import restored --remote other --remote-bucket photos")
+		require.Equal(t, source.describeVersion("key", ""), restored.describeVersion("key", ""), "after change %d", index)
+	}
+}

@@ -277,7 +277,21 @@ func (b *plainBucket) putObject(ctx context.Context, version *destination.Versio
 	return err
 }
 
-func (*plainBucket) DeleteVersion(context.Context, object.VersionName, uint64) error { return nil }
+// DeleteVersion is called only if the key has no version left. It puts a delete marker above the current copy,
+// unless that has arrived after stamp.
+func (b *plainBucket) DeleteVersion(ctx context.Context, name object.VersionName, stamp uint64) error {
+	err := b.checkKey(ctx, name.Key)
+	var header http.Header
+	if err == nil {
+		header, err = b.headObject(ctx, name.Key, "")
+	}
+	if isAbsent(err) || errors.Is(convertPlainError(err, true), destination.ErrVersionRefused) {
+		return nil
+	} else if stored := parseOrigin(header); err == nil && stored.Sequence != 0 && stored.Stamp <= stamp {
+		err = b.addDeleteMarker(ctx, name.Key)
+	}
+	return convertPlainError(err, true)
+}
 
 func (b *plainBucket) Compare(ctx context.Context, versions []*destination.Version) ([]bool, error) {
 	areDifferent := make([]bool, len(versions))

@@ -76,10 +76,14 @@ func (b *plainBucket) ListPage(ctx context.Context, prefix, startAfter string, c
 	}
 	// Some stores list the delete markers of a page apart from its versions.
 	slices.SortStableFunc(entries, compareListedEntries)
-	if err := b.readOrigins(ctx, entries); err != nil {
+	owner, _, err := b.getOwner(ctx)
+	if err == nil && owner != "" {
+		err = b.readOrigins(ctx, entries)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return assignSequences(entries), nil
+	return assignSequences(entries, owner != ""), nil
 }
 
 // compareListedEntries orders by key, and then from the current version to the oldest.
@@ -95,9 +99,6 @@ func compareListedEntries(a, b Entry) int {
 
 // readOrigins gives the entries of a replica the summaries that they had at its source.
 func (b *plainBucket) readOrigins(ctx context.Context, entries []Entry) error {
-	if owner, _, err := b.getOwner(ctx); owner == "" {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(4 * maxParallelCallCount)
 	for index := range entries {
@@ -108,6 +109,7 @@ func (b *plainBucket) readOrigins(ctx context.Context, entries []Entry) error {
 					return nil
 				}
 				if origin := parseOrigin(header); origin.Sequence != 0 && strconv.FormatInt(origin.Size, 10) == header.Get("Content-Length") {
+					origin.IsNoncurrent = entry.Summary.IsNoncurrent
 					entry.Summary, entry.HasOrigin = origin.Summary, true
 				}
 				return convertPlainError(err, false)
@@ -118,26 +120,27 @@ func (b *plainBucket) readOrigins(ctx context.Context, entries []Entry) error {
 }
 
 // assignSequences takes whole keys, each with its newest version first, and calls orderHistory for each.
-func assignSequences(entries []Entry) (assigned []Entry) {
+func assignSequences(entries []Entry, isReplica bool) (assigned []Entry) {
 	for start, end := 0, 0; start < len(entries); start = end {
 		for end < len(entries) && entries[end].Key == entries[start].Key {
 			end++
 		}
-		assigned = append(assigned, orderHistory(entries[start:end])...)
+		assigned = append(assigned, orderHistory(entries[start:end], isReplica)...)
 	}
 	return assigned
 }
 
-// orderHistory gives the versions of one key sequences that a later listing repeats. Of the copies of one version in
+// orderHistory gives the versions of one key ascending sequences, from their origins or dates. Of the copies of one version in
 // a replica, it keeps the last. The remote's current version stays current, if necessary under a second ID.
-func orderHistory(entries []Entry) []Entry {
+func orderHistory(entries []Entry, isReplica bool) []Entry {
 	highest, hasOrigins, bySequence := object.Sequence(object.NullVersionID), false, map[object.Sequence]Entry{}
 	var current Entry
 	for _, current = range slices.Backward(entries) {
+		current.IsSequenceDerived = !current.HasOrigin
 		switch summary := &current.Summary; {
 		case current.HasOrigin:
 			hasOrigins = true
-		case summary.IsDeleteMarker && (hasOrigins || highest == object.Sequence(object.NullVersionID)):
+		case summary.IsDeleteMarker && isReplica && (hasOrigins || highest == object.Sequence(object.NullVersionID)):
 			// The next version of a replica's source may have any higher sequence.
 			summary.Sequence = highest + 1
 		default:
@@ -146,7 +149,7 @@ func orderHistory(entries []Entry) []Entry {
 		highest, bySequence[current.Summary.Sequence] = max(highest, current.Summary.Sequence), current
 	}
 	if current.Summary.Sequence != highest {
-		current.Summary.Sequence, current.Summary.HasVersionID = highest+1, true
+		current.Summary.Sequence, current.Summary.HasVersionID, current.IsSequenceDerived = highest+1, true, true
 		bySequence[highest+1] = current
 	}
 	return slices.SortedFunc(maps.Values(bySequence), func(a, b Entry) int { return cmp.Compare(b.Summary.Sequence, a.Summary.Sequence) })

@@ -24,7 +24,7 @@ func TestImportKeepsTheLastCopyOfEachVersionAndTheCurrentOne(t *testing.T) {
 				lastCopies[entry.Summary.Sequence] = entry.VersionID
 			}
 		}
-		assigned := assignSequences(slices.Clone(listing))
+		assigned := assignSequences(slices.Clone(listing), true)
 		require.Equal(t, listing[0].VersionID, assigned[0].VersionID)
 		for index, entry := range assigned {
 			require.True(t, index == 0 || entry.Summary.Sequence < assigned[index-1].Summary.Sequence)

@@ -39,6 +39,8 @@ type Entry struct {
 	Summary object.Summary `cbor:"3,keyasint"`
 	// HasOrigin means that the bucket is a replica in another store, whose object describes the version at its source.
 	HasOrigin bool `cbor:"4,keyasint,omitempty"`
+	// IsSequenceDerived means that the Sequence depends on the key's other versions, so a later listing may have another.
+	IsSequenceDerived bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Source is a bucket that an import reads. It is safe for concurrent use.
