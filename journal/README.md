@@ -511,3 +511,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [nginx closed a download at 16 kB/s](bug-nginx-closes-slow-download.md)
 - [nginx dropped a complete upload whose client had closed](bug-nginx-drops-upload-after-close.md)
 - [Slow readers of a public listing blocked every listing](bug-slow-readers-hold-the-xml-budget.md)
+- [The procedure for a mistaken recovery wiped the fragments of both histories](bug-procedure-wiped-the-fragments-of-both-histories.md)
+- [A write-off deleted an object that an excluded node had](bug-write-off-ignored-an-excluded-node.md)
+- [A removal dropped unproven writes without a question](bug-removal-dropped-unproven-writes.md)
+- [`ok-to-stop` counted a stopping holder](bug-stop-check-counted-a-stopping-holder.md)

@@ -340,7 +340,8 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 		fmt.Fprintln(output, "The cluster version rises and hold-upgrade ends, so no node can return to its previous release.")
 	}
 	if len(plan.LostNodes) > 0 {
-		fmt.Fprintf(output, "These nodes are removed permanently, and must never start with their old data: %s\n", strings.Join(plan.LostNodes, " "))
+		fmt.Fprintf(output, "These nodes are removed permanently, and must never start with their old metadata: %s\n", strings.Join(plan.LostNodes, " "))
+		fmt.Fprintln(output, "To add one again, move only its metadata directory away. Its body disks may have the last copies of objects.")
 	}
 }
 

@@ -167,13 +167,16 @@ func (c *nodeDrainCommand) Run(ctx context.Context, t *terminal) error {
 			return false, "", err
 		}
 		state := cmp.Or(progress.Reason, fmt.Sprintf("%d replicas are moving and %d are waiting", progress.MovingCount, progress.WaitingCount))
-		return progress.IsSafeToRemove || !progress.IsDraining, c.Name + " is draining: " + state, nil
+		return progress.IsSafeToRemove || progress.HasUnprovenWrites || !progress.IsDraining, c.Name + " is draining: " + state, nil
 	})
 	if err != nil {
 		return err
 	}
 	if !progress.IsDraining {
 		return fmt.Errorf("the drain of %s was canceled", c.Name)
+	}
+	if !progress.IsSafeToRemove {
+		return fmt.Errorf("%s hosts no replica, but is not safe to remove: %s", c.Name, progress.Reason)
 	}
 	return t.printMessage(progress, "%[1]s hosts no replica and is safe to remove: kavrel node remove %[1]s", c.Name)
 }
@@ -200,7 +203,7 @@ type nodeRemoveCommand struct {
 	adminFlags
 	confirmFlags
 	Name  string `arg:"" help:"Name of the node."`
-	Force bool   `help:"Remove it even if it is up and hosts replicas, if a group loses its majority, or if it may have the last copy of a body."`
+	Force bool   `help:"Remove it even if it is up and hosts replicas, if a group loses its majority, or if it may have the last copy of a body or a write."`
 }
 
 func (*nodeRemoveCommand) Help() string {
@@ -219,7 +222,10 @@ func (c *nodeRemoveCommand) Run(ctx context.Context, t *terminal) error {
 		if c.Force {
 			risk = " With --force, a group may lose its majority, and bodies that only this node has are lost."
 		}
-		if err := c.confirm(ctx, t, "This discards the %d replicas on %s permanently and rebuilds them from the other copies. The node can return only with an empty data directory.%s",
+		if progress.Reason != "" {
+			risk += " The removal is unsafe: " + progress.Reason + "."
+		}
+		if err := c.confirm(ctx, t, "This discards the %d replicas on %s permanently and rebuilds them from the other copies. The node can return only without its metadata directory.%s",
 			progress.WaitingCount+progress.MovingCount, c.Name, risk); err != nil {
 			return err
 		}

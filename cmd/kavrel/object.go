@@ -130,7 +130,7 @@ type writeOffCommand struct {
 	confirmFlags
 	objectArguments
 	DryRun     bool     `help:"Show what would be deleted and change nothing."`
-	IgnoreNode []string `placeholder:"NODE" help:"Give up any copy on these nodes if they do not answer. They must not be members of the shard."`
+	IgnoreNode []string `placeholder:"NODE" help:"Give up any copy on these nodes if they do not answer or a recovery has excluded them. They must not be members of the shard."`
 }
 
 func (*writeOffCommand) Help() string {

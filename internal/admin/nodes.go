@@ -74,7 +74,7 @@ func (s *Server) GetDrainProgress(ctx context.Context, request *adminapi.NodeReq
 			return nil, err
 		}
 		if err := o.CheckLastCopies(node.ID); err != nil {
-			result.IsSafeToRemove, result.Reason = false, err.Error()
+			result.IsSafeToRemove, result.Reason, result.HasUnprovenWrites = false, err.Error(), errors.Is(err, health.ErrUnprovenWrites)
 		}
 	}
 	return result, nil

@@ -152,10 +152,13 @@ func (k *keyShard) addFormerCopies(ctx context.Context, ids []chunk.ID, statesBy
 
 // WriteOff deletes each version and upload of a key that has a chunk without any copy. It first makes every storage node
 // confirm that, so it refuses while one cannot read its copy, or is silent and not among request.IgnoredNodes.
-// If the key has a lost intent, it aborts only that.
+// It also refuses while an excluded node runs that is not among them. If the key has a lost intent, it aborts only that.
 func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest) (*adminapi.WriteOffResult, error) {
 	shard, err := s.observeKeyShard(ctx, request.Bucket, request.Key)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.checkExcludedNodes(ctx, shard.clusterMap, request.IgnoredNodes); err != nil {
 		return nil, err
 	}
 	result := &adminapi.WriteOffResult{VersionIDs: []string{}, UploadIDs: []string{}, SparesDownloads: true}
@@ -184,6 +187,30 @@ func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest
 		}
 	}
 	return result, nil
+}
+
+// checkExcludedNodes returns an error unless ignoredNames has every running node that a recovery has excluded, because those
+// cannot be asked for their copies. Each other element of ignoredNames must be a node of m.
+func (s *Server) checkExcludedNodes(ctx context.Context, m *cluster.Map, ignoredNames []string) error {
+	var names []string
+	if m.RecoveryID != 0 {
+		o, err := s.observer.Observe(ctx, observer.ReportTimeout)
+		if err != nil {
+			return err
+		}
+		names = o.ListExcludedStorageNodes()
+	}
+	for _, name := range ignoredNames {
+		if _, err := findNode(m, name); err != nil && !slices.Contains(names, name) {
+			return err
+		}
+	}
+	if names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(ignoredNames, name) }); len(names) == 0 {
+		return nil
+	}
+	return newError(http.StatusConflict, "a recovery has excluded %s, which may have a copy; add each again with its body disks, "+
+		"as docs/operations.md says under A node is excluded, or give up its copies with --ignore-node %s",
+		strings.Join(names, ", "), strings.Join(slices.Concat(ignoredNames, names), ","))
 }
 
 // writeOffIntent reports whether request.Key has an intent without any copy, and aborts it unless request.IsDryRun is set.
@@ -235,11 +262,6 @@ func (k *keyShard) findLostOwners(ctx context.Context, request *adminapi.WriteOf
 	}
 	if !k.isMapConfirmed {
 		return nil, newError(http.StatusServiceUnavailable, "the control group has not confirmed the list of nodes that may have a copy; restore its majority first")
-	}
-	for _, name := range request.IgnoredNodes {
-		if _, err := findNode(k.clusterMap, name); err != nil {
-			return nil, err
-		}
 	}
 	if err := k.rescueCopies(ctx); err != nil {
 		return nil, err

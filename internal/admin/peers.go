@@ -81,6 +81,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *ob
 		return report, nil
 	}
 	report.Usage, report.IsMetadataDiskHung = s.config.Control.GetUsage(), s.config.Host.IsDiskHung()
+	report.IsStopping = s.config.Replicas.IsStopping()
 	// A failed read starts a salvage, after which the value differs in any case.
 	report.LatestSalvage, _ = scrub.GetLatestSalvage(s.config.Metadata)
 	var slots sync.WaitGroup

@@ -248,6 +248,9 @@ func (s *Service) AnnounceStop() {
 	s.config.Host.AnnounceStop()
 }
 
+// IsStopping reports whether AnnounceStop was called.
+func (s *Service) IsStopping() bool { return s.isStopping.Load() }
+
 // TransferLeaderships transfers every group that this node leads to another voter before a graceful stop.
 // It returns when none is left that has a successor, or when ctx ends.
 func (s *Service) TransferLeaderships(ctx context.Context) {

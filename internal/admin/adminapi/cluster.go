@@ -164,7 +164,7 @@ type RecoveryPlan struct {
 	// change that the recovery takes from them.
 	DiscardedMaps []DiscardedMap `json:"discarded_maps,omitempty"`
 	Restrictions  []string       `json:"restrictions,omitempty"`
-	// Conflicts has a sentence for each loss in a shard with two memberships.
+	// Conflicts has a sentence for each further loss, such as in a shard with two memberships or with too few holders.
 	Conflicts []string `json:"conflicts,omitempty"`
 	// IsUpgrade means that the recovery raises the cluster version to 4 and clears hold-upgrade.
 	IsUpgrade bool `json:"upgrade,omitempty"`
@@ -292,6 +292,8 @@ type DrainProgress struct {
 	IsSafeToRemove bool `json:"safe_to_remove"`
 	// Reason says why a node that hosts no replica is not safe to remove.
 	Reason string `json:"reason,omitempty"`
+	// HasUnprovenWrites means that those are the Reason, so waiting does not end it.
+	HasUnprovenWrites bool `json:"unproven_writes,omitempty"`
 }
 
 // StopRequest names nodes that would stop together.

@@ -111,6 +111,9 @@ func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quara
 	}
 	slices.Sort(recovery.LostNodes)
 	recovery.CodedShards = recovery.listCodedShards(groups)
+	if loss := o.describeAbsentHolders(groups); loss != "" && len(recovery.Groups) > 0 {
+		recovery.Conflicts = append(recovery.Conflicts, loss)
+	}
 	recovery.Preference.NamedNodes, recovery.Preference.ControlSurvivor = historyNodes, recovery.Survivors[cluster.ControlGroup].Node()
 	return recovery, recovery.describeMap(o)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
 // addRecoveryProblems reports that a recovery has excluded the observing node, or else the nodes that run with another.
@@ -31,15 +32,12 @@ func (o *Observation) addRecoveryProblems(list *problemList) {
 		if report.IsExcluded && !o.IsGone(id) {
 			excludedNames[o.getName(id)] = true
 		}
-		for _, foreign := range report.ForeignNodes {
-			switch {
-			case o.Reports[foreign.Node] != nil:
-				// It has taken the recovery since.
-			case o.Map.HasRecovery(foreign.RecoveryID):
-				earlierNames[foreign.Name] = true
-			default:
-				rivalNames[foreign.Name] = true
-			}
+	}
+	for _, foreign := range o.listForeignNodes() {
+		if o.Map.HasRecovery(foreign.RecoveryID) {
+			earlierNames[foreign.Name] = true
+		} else {
+			rivalNames[foreign.Name] = true
 		}
 	}
 	if len(excludedNames) > 0 {
@@ -50,13 +48,49 @@ func (o *Observation) addRecoveryProblems(list *problemList) {
 	if len(earlierNames) > 0 {
 		list.add(adminapi.SeverityWarning, "other_history",
 			fmt.Sprintf("These nodes run without recovery %s, and are no part of the cluster: %s.", o.Map.RecoveryID, summarizeNodeNames(earlierNames)),
-			fmt.Sprintf("They may still serve clients, unless the proxy sends the header %s. Export from one of them what you need, and stop them.", cluster.RecoveryHeader))
+			fmt.Sprintf("They may still serve clients, unless the proxy sends the header %s. Export from one of them what you need, and stop them. "+
+				"Keep their body disks, which may have the last copies of objects: docs/operations.md says under A node is excluded how to add them again.", cluster.RecoveryHeader))
 	}
 	if len(rivalNames) > 0 {
 		list.add(adminapi.SeverityWarning, "other_history",
 			fmt.Sprintf("These nodes run as a second cluster, with a recovery that this one lacks: %s.", summarizeNodeNames(rivalNames)),
-			"Both may acknowledge writes. Select one, export from the other what you need, and stop it.")
+			"Both may acknowledge writes. Select one, export from the other what you need, and stop it. Keep its body disks, which may have the last copies of objects.")
 	}
+}
+
+// listForeignNodes returns the running nodes of other histories, with repetitions. It omits one that has taken the recovery
+// since its handshake, or whose name and address now belong to an answering member.
+func (o *Observation) listForeignNodes() (nodes []transport.ForeignNode) {
+	for _, report := range o.Reports {
+		for _, foreign := range report.ForeignNodes {
+			successor := o.Map.FindNode(foreign.Name)
+			isReplaced := successor != nil && successor.PeerAddress == foreign.Address && o.Reports[successor.ID] != nil
+			if o.Reports[foreign.Node] == nil && !isReplaced {
+				nodes = append(nodes, foreign)
+			}
+		}
+	}
+	return nodes
+}
+
+// ListExcludedStorageNodes returns the sorted names of the running nodes that are no members any more, and may have bodies.
+func (o *Observation) ListExcludedStorageNodes() []string {
+	names := map[string]bool{}
+	for _, foreign := range o.listForeignNodes() {
+		if record := o.Map.Nodes[foreign.Node]; record == nil || !record.IsGatewayOnly && o.Map.IsGone(foreign.Node) {
+			names[foreign.Name] = true
+		}
+	}
+	return slices.SortedFunc(maps.Keys(names), CompareNodeNames)
+}
+
+// describeLossAction returns the action for lost chunks.
+func (o *Observation) describeLossAction() string {
+	const listing = "`kavrel object damaged --lost` names the objects. "
+	if names := o.ListExcludedStorageNodes(); len(names) > 0 {
+		return listing + fmt.Sprintf("These excluded nodes may have them, so add them again with their body disks: %s.", summarizeNames(names))
+	}
+	return listing + "Bring back a disk that has them, or run `kavrel object write-off`."
 }
 
 func summarizeNodeNames(names map[string]bool) string {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -61,13 +62,14 @@ func (g *Group) getSlotReport(node cluster.NodeID, code cluster.CodeID, slot int
 	return nil
 }
 
-// countSpareHolders returns how many more holders of set can be lost, beyond those on excluded and those whose disk has stalled.
+// countSpareHolders returns how many more holders of set can be lost, beyond those on excluded, those that are stopping and those whose disk has stalled.
 func (g *Group) countSpareHolders(set cluster.HolderSet, excluded []cluster.NodeID) int {
 	count := -set.Code.GetDataCount()
 	for index, slot := range set.Slots {
 		if slices.ContainsFunc(slot.ListNodes(), func(node cluster.NodeID) bool {
 			report := g.getSlotReport(node, set.Code, index)
-			return report != nil && report.IsComplete && !slices.Contains(excluded, node) && !g.observation.Reports[node].hasStalledDisk()
+			return report != nil && report.IsComplete && !slices.Contains(excluded, node) &&
+				!g.observation.Reports[node].IsStopping && !g.observation.Reports[node].hasStalledDisk()
 		}) {
 			count++
 		}
@@ -107,6 +109,8 @@ func (g *Group) findSlotDefect(slot cluster.HolderSlot, code cluster.CodeID, ind
 		return "was wiped or removed"
 	case g.observation.Reports[node] == nil:
 		return "does not answer"
+	case g.observation.Reports[node].IsStopping:
+		return "is stopping"
 	case report != nil && report.Backlog.MissingCount > 0:
 		return "lacks " + english.Plural(int(report.Backlog.MissingCount), "fragment", "")
 	case report == nil || !report.IsComplete:
@@ -216,6 +220,32 @@ func (r *Recovery) listCodedShards(groups []*Group) (shards []cluster.GroupID) {
 	return shards
 }
 
+// describeAbsentHolders names the shards that cannot decode their stripes without the holders that do not answer, or returns "".
+func (o *Observation) describeAbsentHolders(groups []*Group) string {
+	var shards []string
+	names := map[string]bool{}
+	for _, group := range groups {
+		if !group.hasTooFewHolders() {
+			continue
+		}
+		shards = append(shards, group.ID.String())
+		for _, set := range group.ListHolderSets() {
+			for _, slot := range set.Slots {
+				for _, node := range slot.ListNodes() {
+					if o.Reports[node] == nil {
+						names[o.getName(node)] = true
+					}
+				}
+			}
+		}
+	}
+	if len(shards) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The coded objects of %s, because too few holders answer. KEEP THE BODY DISKS of these nodes, and add them again with those disks: %s.",
+		describeShards(shards), strings.Join(slices.SortedFunc(maps.Keys(names), CompareNodeNames), " "))
+}
+
 // ExplainNeededOrphans returns why a fragment whose stripe a recovery has lost, or may yet lose, may be the last copy of a chunk, or "".
 func (g *Group) ExplainNeededOrphans() string {
 	awaitsRecovery := len(g.Placement.HolderSets) == 0 && !g.GetNewestReport().IsCurrent
@@ -295,7 +325,7 @@ func (o *Observation) addCodingProblems(list *problemList, status *adminapi.Stat
 		severity              adminapi.Severity
 		code, message, action string
 	}
-	shardsByFinding := map[finding][]string{}
+	shardsByFinding, lossAction := map[finding][]string{}, o.describeLossAction()
 	for _, shard := range shards {
 		add := func(severity adminapi.Severity, code, message, action string) {
 			key := finding{severity, code, message, action}
@@ -317,8 +347,7 @@ func (o *Observation) addCodingProblems(list *problemList, status *adminapi.Stat
 		}
 		switch shard.getFragmentHealth() {
 		case adminapi.HealthLost:
-			add(adminapi.SeverityCritical, "chunks_lost", "Too few fragments remain to decode some chunks",
-				"`kavrel object damaged --lost` names the objects. Bring back a disk that has them, or run `kavrel object write-off`.")
+			add(adminapi.SeverityCritical, "chunks_lost", "Too few fragments remain to decode some chunks", lossAction)
 		case adminapi.HealthUnavailable:
 			add(adminapi.SeverityCritical, "chunks_unavailable", "Too few holders answer to decode some chunks", "Start the absent nodes.")
 		case adminapi.HealthAtRisk:

@@ -46,6 +46,8 @@ type NodeReport struct {
 	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
 	// FailedLinks are the nodes with which the node cannot exchange full-sized packets.
 	FailedLinks []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"5"`
+	// IsStopping means that the node has begun a clean stop. Below cluster.Version5, only its replicas report that.
+	IsStopping bool `cbor:"202,keyasint,omitempty" since:"5"`
 	// Duplicates are the peers of which the node has refused a second process.
 	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty"`
 	// IsMetadataDiskHung means that the node fails its liveness probes because a log sync does not end.

@@ -71,7 +71,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	o.addMismatchProblems(list, groups)
 	o.addDuplicateProblems(list)
 	o.addUndecidedProblems(list, groups[1:])
-	addShardProblems(list, status, groups[1:])
+	o.addShardProblems(list, status, groups[1:])
 	o.addCodingProblems(list, status, groups[1:])
 	o.addUnreadableProblems(list, status, groups[1:])
 	if status.Control.Health == adminapi.HealthUnavailable {
@@ -103,7 +103,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	return list.finish()
 }
 
-func addShardProblems(list *problemList, status *adminapi.Status, shards []*Group) {
+func (o *Observation) addShardProblems(list *problemList, status *adminapi.Status, shards []*Group) {
 	var withoutMajority, withGoneMajority, silentVoters, leaderless, onAbsentNodes, lost, atRisk, absentObjects, lostObjects []string
 	for index, row := range status.Shards {
 		if row.Health != adminapi.HealthHealed {
@@ -134,8 +134,7 @@ func addShardProblems(list *problemList, status *adminapi.Status, shards []*Grou
 		message := fmt.Sprintf(format, describeShards(numbers)) + describeAffectedObjects(objects)
 		list.add(adminapi.SeverityCritical, code, message, action)
 	}
-	addShards(lost, "chunks_lost", "No replica has a good copy of some chunks in %s.",
-		"`kavrel object damaged --lost` names the objects. Bring back a disk that has them, or run `kavrel object write-off`.", lostObjects...)
+	addShards(lost, "chunks_lost", "No replica has a good copy of some chunks in %s.", o.describeLossAction(), lostObjects...)
 	var cause string
 	if len(silentVoters) > 0 {
 		cause = ": " + strings.ReplaceAll(describeSilentNodes(silentVoters), "%", "%%")

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -132,9 +133,15 @@ func (o *Observation) CheckRemoval(node cluster.NodeID) error {
 	return o.CheckLastCopies(node)
 }
 
+// ErrUnprovenWrites is the result of CheckLastCopies that only an operator can end.
+var ErrUnprovenWrites = errors.New("the node keeps writes that their shards may lack; see `kavrel unproven list`, and then run `kavrel unproven discard`")
+
 // CheckLastCopies returns an error if node, as a member or a former one, may have bodies of a shard whose other voters all lack some,
-// or fragments that its stripes cannot spare.
+// fragments that its stripes cannot spare, or unproven writes.
 func (o *Observation) CheckLastCopies(node cluster.NodeID) error {
+	if report := o.Reports[node]; report != nil && len(report.UnprovenLogs) > 0 {
+		return ErrUnprovenWrites
+	}
 	lacksNoBody := func(report *replica.Report) bool {
 		return report.ID.Node() != node && isInitialized(report) && report.HasAllKnownBodies()
 	}

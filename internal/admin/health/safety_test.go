@@ -7,8 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/coding/encoder"
+	"github.com/kavrel/kavrel/internal/coding/holder"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
@@ -138,4 +142,49 @@ func TestNodeWithFragmentsIsKeptUntilItsShardIsRecovered(t *testing.T) {
 	require.NoError(t, f.CheckLastCopies(7))
 	f.modify(loseQuorum, 1, 2, 3)
 	require.ErrorContains(t, f.CheckLastCopies(7), "fragments without a stripe")
+}
+
+// newCodedFixture is newFixture(7, 1) with stripes of code, whose slots are on the first nodes.
+func newCodedFixture(code cluster.CodeID) fixture {
+	f, set := newFixture(7, 1), cluster.HolderSet{Code: code}
+	for index := range code.GetSlotCount() {
+		node := cluster.NodeID(index + 1)
+		set.Slots = append(set.Slots, cluster.HolderSlot{Holder: node})
+		f.Reports[node].Slots = []holder.SlotReport{{Code: code, Slot: index, IsComplete: true}}
+		f.Reports[node].CodedShards = []encoder.ShardReport{{Usage: map[cluster.CodeID]shard.StripeUsage{code: {}}}}
+	}
+	f.Map.Shards[0].HolderSets = []cluster.HolderSet{set}
+	return f
+}
+
+func TestRecoveryPlanNamesTheBodyDisksThatStripesNeed(t *testing.T) {
+	f := newCodedFixture(cluster.NewCodeID(1, 4, 2))
+	f.silence(context.DeadlineExceeded, 2, 3)
+	f.modify(loseQuorum, 1)
+	recovery, err := f.PlanRecovery()
+	require.NoError(t, err)
+	require.Empty(t, recovery.Conflicts, "four holders decode every stripe")
+
+	f.silence(context.DeadlineExceeded, 4)
+	recovery, err = f.PlanRecovery()
+	require.NoError(t, err)
+	require.Len(t, recovery.Conflicts, 1)
+	require.Regexp(t, "coded objects of 1 shard.*KEEP THE BODY DISKS.*: node2 node3 node4", recovery.Conflicts[0])
+}
+
+func TestNodeAddedAgainIsNotReportedAsExcluded(t *testing.T) {
+	const formerID = 8
+	f := newFixture(7, 1)
+	f.Map.RecoveryID, f.Map.Nodes[4].PeerAddress = 1, "new:9002"
+	f.Map.Nodes[formerID] = &cluster.Node{ID: formerID, Name: "node4", State: cluster.NodeGone, IsRemoved: true}
+	listProblems := func(address string) []adminapi.Problem {
+		list := problemList{counts: map[string]int{}}
+		f.Reports[1].ForeignNodes = []transport.ForeignNode{{Node: formerID, Name: "node4", Address: address}}
+		f.addRecoveryProblems(&list)
+		return list.problems
+	}
+	require.NotEmpty(t, listProblems("former:9002"), "the former machine still runs beside its replacement")
+	require.Equal(t, []string{"node4"}, f.ListExcludedStorageNodes())
+	require.Empty(t, listProblems("new:9002"))
+	require.Empty(t, f.ListExcludedStorageNodes())
 }
