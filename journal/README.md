@@ -312,6 +312,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The documented restore returned deleted objects, and a remote could merge keys](bug-restore-returns-deleted-objects.md)
 - [The documented restore did not return objects that the backup had accepted](bug-restore-omits-accepted-objects.md)
 - [A bucket's own restrictions refused its restore](bug-restore-fails-under-restrictions.md)
+- [An import restored removed webhooks and remotes without naming them](bug-import-restores-removed-destinations.md)
 - [The list of lost objects waited for each shard](bug-list-of-lost-objects-times-out.md)
 - [The procedure for replicas that differ could wait for ever](bug-mismatch-procedure-never-ends.md)
 - [Recoveries and membership changes beside wrong rows](bug-recovery-of-wrong-rows.md)

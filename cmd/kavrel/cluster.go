@@ -122,9 +122,10 @@ func (c *exportCommand) Run(ctx context.Context, t *terminal) error {
 type importCommand struct {
 	adminFlags
 	confirmFlags
-	File        string   `arg:"" help:"File written by cluster export."`
-	RestoreKeys nameList `placeholder:"ACCESS-KEY" help:"Missing access keys to restore, or all that this cluster has not revoked. Default: none, because they may have been revoked since the export."`
-	DryRun      bool     `help:"List what the cluster lacks or has in another form, and change nothing."`
+	File                string   `arg:"" help:"File written by cluster export."`
+	RestoreKeys         nameList `placeholder:"ACCESS-KEY" help:"Missing access keys to restore, or all that this cluster has not revoked. Default: none, because they may have been revoked since the export."`
+	RestoreDestinations nameList `placeholder:"NAME" help:"Missing webhooks and remotes to restore, or all, with the notifications and replications of the restored buckets. Default: none, because they may have been removed since the export."`
+	DryRun              bool     `help:"List what the cluster lacks or has in another form, and change nothing."`
 }
 
 func (*importCommand) Help() string {
@@ -145,9 +146,18 @@ func (c *importCommand) Run(ctx context.Context, t *terminal) error {
 	if !slices.Equal(c.RestoreKeys, []string{"all"}) {
 		request.RestoredKeys = c.RestoreKeys
 	}
+	restoresAllDestinations := slices.Equal(c.RestoreDestinations, []string{"all"})
+	if !restoresAllDestinations {
+		request.RestoredDestinations = c.RestoreDestinations
+	}
 	plan, err := callAdmin(ctx, &c.adminFlags, adminapi.Import, request)
 	if err != nil {
 		return err
+	}
+	for index, destination := range plan.Destinations {
+		if restoresAllDestinations && destination.IsSkipped {
+			plan.Destinations[index].IsSkipped, request.RestoredDestinations = false, append(request.RestoredDestinations, destination.Name)
+		}
 	}
 	if slices.Equal(c.RestoreKeys, []string{"all"}) {
 		plan.RestoredKeys, plan.SkippedKeys = plan.SkippedKeys, plan.RestoredKeys
@@ -194,6 +204,9 @@ func printImportPlan(output io.Writer, plan *adminapi.ImportResult) {
 	for _, key := range plan.SkippedRevokedKeys {
 		rows = append(rows, []any{"access key", key.AccessKey + " " + key.Name, "skip; this cluster has REVOKED it, so --restore-keys must name it"})
 	}
+	for _, destination := range plan.Destinations {
+		rows = append(rows, []any{destination.Kind, destination.Name + " " + destination.Origin, describeDestinationImport(destination)})
+	}
 	if len(rows) > 0 {
 		printTable(output, "MISSING\tNAME\tACTION", rows, func(row []any) []any { return row })
 	}
@@ -203,6 +216,19 @@ func printImportPlan(output io.Writer, plan *adminapi.ImportResult) {
 	} else if len(rows) == 0 {
 		fmt.Fprintln(output, "The cluster has every bucket, access key and setting of the export.")
 	}
+}
+
+func describeDestinationImport(destination adminapi.ImportedDestination) string {
+	action, bucketAction := "restore, even if it was removed", "; these restored buckets send to it: "
+	if destination.IsPresent {
+		action = "keep the cluster's"
+	} else if destination.IsSkipped {
+		action, bucketAction = "skip; it may have been removed (see --restore-destinations)", "; these restored buckets no longer send to it: "
+	}
+	if len(destination.Buckets) > 0 {
+		action += bucketAction + strings.Join(destination.Buckets, ", ")
+	}
+	return action
 }
 
 func listImportDifferences(plan *adminapi.ImportResult) (rows [][]any) {

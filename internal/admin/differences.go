@@ -49,6 +49,22 @@ func listDifferentSettings(first, second *cluster.Bucket) (names []string) {
 		{"object ownership", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{ObjectOwnership: b.ObjectOwnership} }},
 		{"encryption", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{EncryptsByDefault: b.EncryptsByDefault} }},
 		{"quota", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{Quota: b.Quota} }},
+		{"notifications", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{Notifications: b.Notifications} }},
+		{"replication", func(b *cluster.Bucket) cluster.Bucket {
+			if b.Replication == nil {
+				return cluster.Bucket{}
+			}
+			// The other fields change without an operator, or have no effect.
+			return cluster.Bucket{Replication: &cluster.Replication{Remote: b.Replication.Remote, RemoteBucket: b.Replication.RemoteBucket}}
+		}},
+		{"replica role", func(b *cluster.Bucket) cluster.Bucket {
+			if b.Replica == nil {
+				return cluster.Bucket{}
+			}
+			// An Approval keeps a replica without a source from being encoded as no replica.
+			return cluster.Bucket{Replica: &cluster.Replica{Source: b.Replica.Source, Approval: 1}}
+		}},
+		{"undelete period", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{UndeleteDays: b.GetUndeleteDays()} }},
 	} {
 		if !bytes.Equal(codec.Marshal(new(setting.extract(first))), codec.Marshal(new(setting.extract(second)))) {
 			names = append(names, setting.name)

@@ -210,7 +210,7 @@ func makeBackup(m *cluster.Map, isCurrent bool) *adminapi.Backup {
 	}
 }
 
-// Import restores the settings of a backup, the buckets that the cluster lacks, and the selected access keys.
+// Import restores the settings of a backup, the buckets that the cluster lacks, and the selected access keys, webhooks and remotes.
 // It reports the buckets and keys that differ, and changes none of them.
 func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*adminapi.ImportResult, error) {
 	backup := &request.Backup
@@ -246,6 +246,9 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 		if exported.ClusterID == current.ClusterID && exported.AccessKeys[id] == nil && control.HasRevoked(&exported, current, current.AccessKeys[id]) {
 			result.RevokedKeys = append(result.RevokedKeys, id)
 		}
+	}
+	if result.Destinations, err = selectDestinations(&exported, current, request.RestoredDestinations); err != nil {
+		return nil, err
 	}
 	// The hold belongs to the upgrade in progress, and its end cannot be undone.
 	exported.Settings.IsUpgradeHeld = current.Settings.IsUpgradeHeld

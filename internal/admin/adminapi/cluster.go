@@ -97,7 +97,9 @@ type ImportRequest struct {
 	Backup Backup `json:"backup"`
 	// RestoredKeys are the access keys to add. Any key that the cluster lacks may have been revoked deliberately.
 	RestoredKeys []string `json:"restored_keys"`
-	IsDryRun     bool     `json:"dry_run"`
+	// RestoredDestinations name the webhooks and remotes to add, which may have been removed deliberately too.
+	RestoredDestinations []string `json:"restored_destinations,omitempty"`
+	IsDryRun             bool     `json:"dry_run"`
 }
 
 // ImportResult lists what an import changes, and every other difference between the export and the cluster's records.
@@ -109,7 +111,8 @@ type ImportResult struct {
 	// SkippedRevokedKeys are not in SkippedKeys. The cluster has revoked them in a change that the export lacks.
 	SkippedRevokedKeys []Key `json:"skipped_revoked_keys,omitempty"`
 	// LifecycleBuckets names those of Buckets whose lifecycle rules return with them.
-	LifecycleBuckets []string `json:"lifecycle_buckets,omitempty"`
+	LifecycleBuckets []string              `json:"lifecycle_buckets,omitempty"`
+	Destinations     []ImportedDestination `json:"destinations,omitempty"`
 	// DifferentBuckets and DifferentKeys exist in both, and stay as the cluster has them.
 	DifferentBuckets []BucketDifference `json:"different_buckets"`
 	DifferentKeys    []string           `json:"different_keys"`
