@@ -327,6 +327,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A lifecycle rule's marker hid a version of the next import](bug-expiration-hides-an-imported-version.md)
 - [A promotion did not fence a failing source, and kept its grant of anonymous deletion](bug-promotion-left-two-ways-to-lose-data.md)
 - [An empty replica was reported as complete](bug-rebuilt-replica-reported-complete.md)
+- [An extra version was not replicated after an exchange of roles](bug-old-tombstone-refuses-extra-version.md)
+- [Deleted versions returned at a recovered replica without a gap](bug-recovered-replica-undoes-deletions.md)
+- [A failback made a private bucket public](bug-failback-undoes-restrictions.md)
 - [An alias passed a Deny on a storage class](bug-class-alias-passes-deny.md)
 - [Each refused event delayed other keys by 5 s](bug-refused-events-delay-other-keys.md)
 - [A replica served objects that were never public](bug-versions-overtake-settings.md)
