@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	// reportTimeout bounds the census of one report, and reportPageCount its pages.
-	reportTimeout   = time.Second
-	reportPageCount = 2
+	// reportTimeout bounds the census of one report.
+	reportTimeout = time.Second
 	// inspectPageBytes bounds the fragments that one call of InspectMethod rehashes.
 	inspectPageBytes = 128 << 20
 )
@@ -49,17 +48,21 @@ type SlotReport struct {
 	Backlog   Backlog `cbor:"6,keyasint"`
 }
 
+func (w *worker) describeSlot(c *census, code cluster.CodeID, slot int) SlotReport {
+	return SlotReport{Shard: w.shard, Code: code, Slot: slot, ByteCount: c.first.Usage[code].FragmentBytes / int64(code.GetSlotCount()), Backlog: c.backlogs[code]}
+}
+
 // publishCensus keeps what the latest healing has found out about the fragments that are still missing.
 func (w *worker) publishCensus(slots map[cluster.CodeID]int, c *census) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	reports := map[cluster.CodeID]SlotReport{}
 	for code, slot := range slots {
-		backlog, previous := c.backlogs[code], w.reports[code].Backlog
-		if backlog.MissingCount > 0 {
+		report, previous := w.describeSlot(c, code, slot), w.reports[code].Backlog
+		if backlog := &report.Backlog; backlog.MissingCount > 0 {
 			backlog.LostChunkCount, backlog.UnreachableChunkCount, backlog.StallReason = previous.LostChunkCount, previous.UnreachableChunkCount, previous.StallReason
 		}
-		reports[code] = SlotReport{Shard: w.shard, Code: code, Slot: slot, ByteCount: c.first.Usage[code].FragmentBytes / int64(code.GetSlotCount()), Backlog: backlog}
+		reports[code] = report
 	}
 	w.slots, w.reports = slots, reports
 }
@@ -97,17 +100,27 @@ func (s *Service) ListLatestReports() (reports []SlotReport) {
 func (s *Service) BuildReports(ctx context.Context) []SlotReport {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	return slices.Concat(async.Map(s.listWorkers(), func(w *worker) []SlotReport { return w.buildReports(ctx, reportPageCount) })...)
+	return slices.Concat(async.Map(s.listWorkers(), func(w *worker) []SlotReport { return w.buildReports(ctx, true) })...)
 }
 
-func (w *worker) buildReports(ctx context.Context, maxPageCount int) []SlotReport {
+func (w *worker) buildReports(ctx context.Context, skipsSeenStripes bool) []SlotReport {
 	reports, slots := w.getLatestReports()
-	if len(reports) == 0 || slices.ContainsFunc(reports, func(report SlotReport) bool { return report.Backlog.MissingCount > 0 }) {
+	// The slots of a new child are complete before the worker's first census has ended.
+	isFirstCensus := len(reports) == 0
+	if isFirstCensus {
+		slots = w.service.getSlots(w.service.config.Control.GetMap(), w.shard)
+	}
+	if len(slots) == 0 || slices.ContainsFunc(reports, func(report SlotReport) bool { return report.Backlog.MissingCount > 0 }) {
 		return reports
 	}
 	// The order matters: resolving damage invalidates the cursor before it ends.
 	defect := w.findLocalDefect()
-	c, err := w.takeCensus(ctx, slots, false, maxPageCount)
+	c, err := w.takeCensus(ctx, slots, isFirstCensus, skipsSeenStripes)
+	if isFirstCensus && err == nil {
+		for code, slot := range slots {
+			reports = append(reports, w.describeSlot(c, code, slot))
+		}
+	}
 	for index := range reports {
 		reports[index].IsComplete = defect == nil && err == nil && c.backlogs[reports[index].Code].MissingCount == 0
 		if !reports[index].IsComplete {

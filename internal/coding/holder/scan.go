@@ -14,9 +14,6 @@ import (
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
-// errLongScan means that a scan has more pages than its caller accepts.
-var errLongScan = errors.New("the node has not compared its fragments with the stripes yet")
-
 // scanPage is one page of the stripe table, joined with the body index.
 type scanPage struct {
 	*fragments.ListResponse
@@ -45,6 +42,7 @@ func (w *worker) readPage(ctx context.Context, slots map[cluster.CodeID]int, aft
 			page.unexpected = append(page.unexpected, stored.GetID())
 		}
 	}
+	var absentIDs []chunk.ID
 	for _, expected := range page.Fragments {
 		skipBelow(expected.Reference.ID)
 		isIndexed := stored.AdvanceTo(expected.Reference.ID)
@@ -53,6 +51,8 @@ func (w *worker) readPage(ctx context.Context, slots map[cluster.CodeID]int, aft
 		}
 		if isIndexed {
 			stored.Next()
+		} else {
+			absentIDs = append(absentIDs, expected.Reference.ID)
 		}
 	}
 	if page.IsDone {
@@ -60,13 +60,22 @@ func (w *worker) readPage(ctx context.Context, slots map[cluster.CodeID]int, aft
 	} else {
 		skipBelow(page.Last)
 	}
-	ids := make([]chunk.ID, len(page.missing))
-	for index, missing := range page.missing {
-		ids[index] = missing.Reference.ID
-	}
-	inherited, err := w.local.InheritBodies(ids)
+	inherited, err := w.inheritFragments(absentIDs)
 	page.missing = slices.DeleteFunc(page.missing, func(missing fragments.Expected) bool { return inherited[missing.Reference.ID] })
 	return page, errors.Join(err, stored.Close())
+}
+
+// inheritFragments returns those of ids that count as copies afterwards. A concurrent census may be the one that links them.
+func (w *worker) inheritFragments(ids []chunk.ID) (map[chunk.ID]bool, error) {
+	if _, err := w.local.InheritBodies(ids); err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	isCounted, err := w.service.bodies.HasCountedBodies(w.local.Space, ids)
+	inherited := map[chunk.ID]bool{}
+	for index := range isCounted {
+		inherited[ids[index]] = isCounted[index]
+	}
+	return inherited, err
 }
 
 func hasHash(stored *chunkstore.BodyCursor, hash chunk.Hash) bool {
@@ -100,29 +109,29 @@ type census struct {
 	hasGarbage bool
 }
 
-var errOutdatedCursor = errors.New("the shard's membership has changed")
+var (
+	errOutdatedCursor = errors.New("the shard's membership has changed")
+	errNoNewStripe    = errors.New("the shard has committed no stripe since the cursor was stored")
+)
 
 // takeCensus counts the missing fragments from the stored cursor on, or from the start if isFull or the cursor no longer holds.
-func (w *worker) takeCensus(ctx context.Context, slots map[cluster.CodeID]int, isFull bool, maxPageCount int) (*census, error) {
+// If skipsSeenStripes, it ends after one page unless the shard has committed a stripe since the scan that stored the cursor.
+func (w *worker) takeCensus(ctx context.Context, slots map[cluster.CodeID]int, isFull, skipsSeenStripes bool) (*census, error) {
 	cursor, err := w.local.ReadCursor()
 	if err != nil {
 		return nil, err
 	}
 	c := &census{startEpoch: cursor.Epoch, backlogs: map[cluster.CodeID]Backlog{}}
 	if isFull || !maps.Equal(slots, cursor.Slots) {
-		c.startEpoch = 0
+		c.startEpoch, skipsSeenStripes = 0, false
 	}
-	pageCount := 0
 	err = w.walkPages(ctx, slots, c.startEpoch, func(page scanPage) error {
-		if pageCount++; c.first == nil {
+		if c.first == nil {
 			c.first = page.ListResponse
-			c.cursor = inventory.FragmentCursor{Epoch: page.OldestOpenEpoch, Slots: slots, Generation: page.Generation, LossToken: cursor.LossToken}
+			c.cursor = inventory.FragmentCursor{Epoch: page.OldestOpenEpoch, Slots: slots, Generation: page.Generation, LossToken: cursor.LossToken, CommitCount: page.Coding.CommitCount}
 		}
-		switch {
-		case c.startEpoch > 0 && page.Generation != cursor.Generation:
+		if c.startEpoch > 0 && page.Generation != cursor.Generation {
 			return errOutdatedCursor
-		case !page.IsDone && pageCount == maxPageCount:
-			return errLongScan
 		}
 		for _, missing := range page.missing {
 			backlog := c.backlogs[missing.Code]
@@ -130,10 +139,16 @@ func (w *worker) takeCensus(ctx context.Context, slots map[cluster.CodeID]int, i
 			c.backlogs[missing.Code] = backlog
 		}
 		c.hasGarbage = c.hasGarbage || len(page.listGarbage(slots)) > 0
+		if skipsSeenStripes && page.Generation == cursor.Generation && page.Coding.CommitCount == cursor.CommitCount {
+			return errNoNewStripe
+		}
 		return nil
 	})
-	if errors.Is(err, errOutdatedCursor) {
-		return w.takeCensus(ctx, slots, true, maxPageCount)
+	switch {
+	case errors.Is(err, errOutdatedCursor):
+		return w.takeCensus(ctx, slots, true, false)
+	case errors.Is(err, errNoNewStripe):
+		return c, nil
 	}
 	return c, err
 }

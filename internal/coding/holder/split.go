@@ -33,8 +33,8 @@ func (s *Service) isComplete(ctx context.Context, shard cluster.GroupID) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	// The stripes of the open epochs may be more than a report's pages.
-	reports := w.buildReports(ctx, 0)
+	// A child receives its stripes without a commit of each.
+	reports := w.buildReports(ctx, false)
 	return len(reports) > 0 && !slices.ContainsFunc(reports, func(report SlotReport) bool { return !report.IsComplete })
 }
 

@@ -87,15 +87,15 @@ func (w *worker) isEmpty() bool {
 // runPass reports whether it has stored or deleted a fragment. Without that and without an error, the slots are complete.
 func (w *worker) runPass(ctx context.Context, slots map[cluster.CodeID]int) (hasAdvanced bool, err error) {
 	if w.service.config.Control.GetMap() == nil {
-		return false, errLongScan
+		return false, errors.New("the node has no cluster map yet")
 	}
 	if err := w.local.ResetCursor(false); err != nil {
 		return false, err
 	}
 	startTime := time.Now()
-	c, err := w.takeCensus(ctx, slots, w.hasGarbage && w.canScanAll(), 0)
+	c, err := w.takeCensus(ctx, slots, w.hasGarbage && w.canScanAll(), false)
 	if err == nil && c.startEpoch > 0 && w.canScanAll() && (c.first.Coding.RemovalCount != w.removalCount || time.Since(w.fullScanTime) > idleScanInterval) {
-		c, err = w.takeCensus(ctx, slots, true, 0)
+		c, err = w.takeCensus(ctx, slots, true, false)
 	}
 	if err != nil {
 		return false, err

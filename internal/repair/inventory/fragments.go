@@ -30,6 +30,8 @@ type FragmentCursor struct {
 	Generation uint32 `cbor:"3,keyasint,omitempty"`
 	// LossToken is that of ScanBasis.
 	LossToken uint64 `cbor:"4,keyasint,omitempty"`
+	// CommitCount is that of the shard's state before the scan. While it is the same, the open epochs have no stripe that the scan has not seen.
+	CommitCount uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 func (f Fragments) makeCursorKey() []byte { return metastore.SpaceRepair.MakeGroupKey(f.Group, 'f') }
