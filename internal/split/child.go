@@ -13,6 +13,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/coding/holder"
+	"github.com/kavrel/kavrel/internal/erasure"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -126,7 +127,22 @@ func (c *shardClient) isComplete(ctx context.Context, placement *cluster.Placeme
 		requiredIndexes[placement.Nodes[index]] = report.RequiredIndex
 		isComplete = isComplete && report.IsComplete && report.Membership.IsVoter(report.ID)
 	}
-	return isComplete && !slices.Contains(async.Map(placement.ListHolders(), func(node cluster.NodeID) bool {
+	return isComplete && !slices.Contains(async.Map(listAwaitedHolders(c.config.Control.GetMap(), placement), func(node cluster.NodeID) bool {
 		return holder.IsCompleteHolder(ctx, c.config.Endpoint, node, c.id)
 	}), false)
+}
+
+// listAwaitedHolders omits a holder that is gone if too few nodes remain to take its slot. It has nothing to link, and
+// the stripes are converted to a smaller code only after the split.
+func listAwaitedHolders(m *cluster.Map, placement *cluster.Placement) (nodes []cluster.NodeID) {
+	for _, set := range placement.HolderSets {
+		_, fitErr := erasure.NewTopology(m).ComputeZoneLimit(erasure.NewCode(set.Code))
+		for _, slot := range set.Slots {
+			isGone := m.Nodes[slot.Holder] == nil || m.Nodes[slot.Holder].State == cluster.NodeGone
+			if !isGone || slot.Incoming != 0 || fitErr == nil {
+				nodes = append(nodes, slot.Holder)
+			}
+		}
+	}
+	return nodes
 }
