@@ -110,12 +110,17 @@ type holderPlanInputs struct {
 	mapVersion          uint64
 	usageTime           time.Time
 	isRebalanceDeferred bool
+	// stalledNodeCount suffices, because a node that returns changes the map.
+	stalledNodeCount int
 }
 
 // moveHolders asks for the nodes' usages only while a slot moves or would change without them, or a node is short of space.
 func (r *reconciler) moveHolders(ctx context.Context, m *cluster.Map) error {
-	options := holderplan.Options{IsRebalanceDeferred: r.isRebalanceDeferred()}
-	inputs := holderPlanInputs{m.Version, r.usageTime, options.IsRebalanceDeferred}
+	options := holderplan.Options{IsRebalanceDeferred: r.isRebalanceDeferred(), StalledNodes: map[cluster.NodeID]bool{}}
+	for _, id := range r.outages.listDownNodes(retargetAfter) {
+		options.StalledNodes[id] = true
+	}
+	inputs := holderPlanInputs{m.Version, r.usageTime, options.IsRebalanceDeferred, len(options.StalledNodes)}
 	if inputs == r.idleHolderInputs {
 		return nil
 	}

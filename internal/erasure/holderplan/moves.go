@@ -23,14 +23,17 @@ func (p *planner) cancelObsoleteMoves(set *setState) {
 			p.setIncoming(set, index, 0, cluster.HolderMoveNone)
 		case holder.isLost():
 			set.Slots[index].Reason = cluster.HolderMoveRebuild
+		case p.options.StalledNodes[slot.Incoming]:
+			p.setIncoming(set, index, 0, cluster.HolderMoveNone)
 		}
 	}
 }
 
 // rebuildLostSlots exceeds the zone limits, and then uses a draining node, rather than leave a slot without fragments.
+// A stalled target stays until another exists.
 func (p *planner) rebuildLostSlots(set *setState) {
 	for index, slot := range set.Slots {
-		if slot.Incoming != 0 || !p.getNode(slot.Holder).isLost() {
+		if slot.Incoming != 0 && !p.options.StalledNodes[slot.Incoming] || !p.getNode(slot.Holder).isLost() {
 			continue
 		}
 		target := p.nodes[p.options.Successors[slot.Holder]]

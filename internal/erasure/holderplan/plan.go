@@ -51,6 +51,8 @@ type Options struct {
 	FreeBytes map[cluster.NodeID]int64
 	// FullNodes cannot store what they have been assigned, so the moves to them end, and even empty slots leave them.
 	FullNodes map[cluster.NodeID]bool
+	// StalledNodes have been down for so long that the rebuilds on them get another target, and other moves to them end.
+	StalledNodes map[cluster.NodeID]bool
 	// Successors maps a wiped node to an incarnation that has its bodies.
 	Successors map[cluster.NodeID]cluster.NodeID
 	// IsRebalanceDeferred starts no move whose only purpose is balance.
