@@ -288,12 +288,51 @@ func TestSetWaitsForEnoughNodesInEnoughZones(t *testing.T) {
 
 func TestCheckDrain(t *testing.T) {
 	f := newFixture(t, productionCode, 1, 4, 3)
+	f.m.Settings.ErasureCode = productionCode.GetID()
 	require.NoError(t, CheckDrain(f.m, f.sets, 1), "no set has holders")
 	f.settle()
 	require.ErrorContains(t, CheckDrain(f.m, f.sets, 1), "needs 12 storage nodes, and the cluster has 11")
 	f.addNode(1, 1000)
 	require.ErrorContains(t, CheckDrain(f.m, f.sets, 1), "4 fragments of erasure code 8+4 in one zone, expected at most 3")
 	require.NoError(t, CheckDrain(f.m, f.sets, 2))
+}
+
+func TestDrainNeedsSpaceForTheConversionToASmallerCode(t *testing.T) {
+	f := newFixture(t, productionCode, 2, 4, 3)
+	f.settle()
+	require.NoError(t, CheckDrain(f.m, f.sets, 1))
+	// The slots of 7+4 have 800 bytes.
+	f.sets[0].SlotBytes, f.sets[1].SlotBytes = 700, 700
+	freeBytes := map[cluster.NodeID]int64{}
+	for id := range f.m.Nodes {
+		freeBytes[id] = 200
+	}
+	require.NoError(t, CheckDrainSpace(f.m, f.sets, 1, freeBytes))
+	freeBytes[5]--
+	require.ErrorContains(t, CheckDrainSpace(f.m, f.sets, 1, freeBytes), "lacks 1 B for the conversion of shard 1 to erasure code 7+4")
+	f.m.Nodes[5].IsDown = true
+	require.ErrorContains(t, CheckDrainSpace(f.m, f.sets, 1, freeBytes), "needs 11 running nodes, and 10 would remain")
+}
+
+func TestMovesLeaveAStalledTarget(t *testing.T) {
+	f := newFixture(t, productionCode, 1, 13, 1)
+	f.settle()
+	getSlot := func() cluster.HolderSlot { return f.sets[0].Slots[0] }
+	holder := f.m.Nodes[getSlot().Holder]
+	holder.State = cluster.NodeDraining
+	f.applyPlan()
+	target := f.m.Nodes[getSlot().Incoming]
+	target.IsDown = true
+	require.Empty(t, f.applyPlan(), "the target is not stalled yet")
+	f.options.StalledNodes = map[cluster.NodeID]bool{target.ID: true}
+	f.applyPlan()
+	require.Equal(t, cluster.HolderSlot{Holder: holder.ID}, getSlot())
+
+	holder.State, f.sets[0].Slots[0] = cluster.NodeGone, cluster.HolderSlot{Holder: holder.ID, Incoming: target.ID, Reason: cluster.HolderMoveRebuild}
+	require.Empty(t, f.applyPlan(), "no other target exists")
+	added := f.addNode(0, 1000)
+	f.applyPlan()
+	require.Equal(t, cluster.HolderSlot{Holder: holder.ID, Incoming: added, Reason: cluster.HolderMoveRebuild}, getSlot())
 }
 
 func TestPlansKeepTheRulesAndConvergeAfterAnyEvents(t *testing.T) {
