@@ -404,6 +404,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A long upload into a recreated bucket got 503 after its last byte](bug-long-upload-expires-in-a-former-shard.md)
 - [A move deleted the chunks of a running upload](bug-move-deletes-the-chunks-of-a-running-upload.md)
 - [An unreadable member made a shard code one stripe without end](bug-recoding-repeats-without-end.md)
+- [A shard with many new stripes was reported at risk](bug-many-new-stripes-are-reported-at-risk.md)
+- [A split and the conversion after a removal waited for each other](bug-split-and-conversion-wait-for-each-other.md)
+- [The rebuild of a slot kept a target that was down](bug-fragment-rebuild-keeps-a-down-target.md)
+- [The automatic code prevented every drain on 9 to 12 nodes](bug-automatic-code-prevents-a-drain.md)
 - [A resumed leader could backdate versions](bug-suspend-backdates-version.md)
 - [`aws s3 sync` missed an edit that was made during a multipart upload](bug-sync-misses-edit-during-upload.md)
 - [Overlapping uploads got a date that was too late, or that of another version](bug-overlapping-uploads-get-wrong-dates.md)
