@@ -15,6 +15,10 @@ The gateway accepts only `*` and lists of ETags that the store can compute, and 
 Accepting every quoted string, as HTTP does, was rejected: `"true"`, or an ETag in upper case, would still overwrite silently.
 The price is a 400 for an invented value such as `ABCORZ`, which some cases of Ceph's s3-tests send, and for an imported ETag of another form.
 
+**That price was too high.** An independent test imported a bucket from a store with upper-case ETags, and each write with the ETag from HEAD got 400.
+An imported object keeps any ETag, so the gateway cannot tell an invented tag from a real one. It now accepts each quoted tag without `*` or spaces, and an unquoted MD5 in either case.
+`"true"` therefore lets a write through again, as RFC 9110 requires. Every misspelling of `*` above is still refused.
+
 ## Test
 
 `s3api.TestConditionThatCannotBeUnderstoodLetsNoWriteThrough`

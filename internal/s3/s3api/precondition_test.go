@@ -26,7 +26,7 @@ func TestConditionThatCannotBeUnderstoodLetsNoWriteThrough(t *testing.T) {
 	for _, value := range []string{"*", `"*"`, etag, "W/" + etag, strings.Trim(etag, `"`), otherETag + ", " + etag} {
 		requireEachWriteFails("PreconditionFailed", value)
 	}
-	malformed := []string{"'*'", "W/*", "true", ",", `""`, `"`, strings.ToUpper(etag), otherETag + " " + etag, otherETag + `, "*"`}
+	malformed := []string{"'*'", "W/*", "true", ",", `""`, `"`, `"'*'"`, `"a b"`, otherETag + " " + etag, otherETag + `, "*"`}
 	for _, value := range malformed {
 		requireEachWriteFails("InvalidArgument", value)
 	}
@@ -38,6 +38,9 @@ func TestConditionThatCannotBeUnderstoodLetsNoWriteThrough(t *testing.T) {
 	f.requireContents("a", "data")
 	f.requireSuccess("PUT", "/photos/absent", "new", "If-None-Match", `"*"`)
 	f.requireSuccess("PUT", "/photos/a", "new", "If-None-Match", otherETag+`,"`+strings.Repeat("0", 32)+`-12"`)
+	for _, imported := range []string{strings.ToUpper(etag), strings.ToUpper(strings.Trim(etag, `"`)), `"0x8DC2F1A"`, `W/"CJ+5/w=="`} {
+		f.requireSuccess("PUT", "/photos/a", "new", "If-None-Match", imported)
+	}
 }
 
 func FuzzAcceptedETagListCanMatch(f *testing.F) {
@@ -49,8 +52,8 @@ func FuzzAcceptedETagListCanMatch(f *testing.F) {
 			return
 		}
 		for element := range strings.SplitSeq(value, ",") {
-			etag := strings.Trim(element, " \tW/\"")
-			require.True(t, object.MatchETag(element, etag) && (len(etag) >= 32 || object.MatchETag(element, "any")), element)
+			etag := strings.Trim(strings.TrimPrefix(strings.Trim(element, " \t"), "W/"), `"`)
+			require.True(t, object.MatchETag(element, etag) && (etag != "" && !strings.Contains(etag, "*") || object.MatchETag(element, "any")), element)
 		}
 	})
 }
