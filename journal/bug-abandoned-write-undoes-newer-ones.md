@@ -41,6 +41,30 @@ A change of a bucket needs no deadline, since it is a compare-and-swap.
 Behind a proxy, a write gets 503 if it is not proposed within 6 s, where each of its steps had 10 s. A write whose node fails after over 3 s gets 502 instead of a replay.
 A node makes one more system call for each connection, and has a tick every 250 ms.
 
+## The fix harmed plain use
+
+An independent test of the fix found these faults.
+
+| Fault | Cause | Fix | Before | After |
+|---|---|---|---|---|
+| Behind nginx, 16 clients that PUT 8 MiB over a peer network of 200 Mbit/s got 503 | Backpressure and the storing of the last chunks exceeded the 6 s | nginx passes on the close of a large upload whose client reads the response, and says so in `X-Kavrel-Proxy-Passes-Close` | 5 of 32 succeeded; with 24 clients, 1 of 48 | 32 of 32; 32 of 48, against 31 without nginx |
+| A pause of 10 s dropped a live upload 23 s later | A delay expired only by bytes, which takes minutes at 100 KB/s | A window also ends after 2 s of waiting within reads. A delay outlasts one whole window, so a wait before the pause cannot end it. | 404 | 200 |
+| A pipelined DELETE was proposed 13 s after the close | Its age began with its handler | After the end of the stream, a request passes its age on | 12 of 12 took effect | 0 of 6 |
+| With two silent nodes, a write got 504 unsent | Two connect timeouts of 2 s exceeded the 3 s | 1 s for such writes. Three silent nodes in a row still give 504. | 1 of 72 | 0 of 83 |
+
+The first row is a trade-off. nginx either hides a close or drops the request at it, and cannot be asked about the client. It also misses a close that precedes the end of its reading.
+So an upload under backpressure cannot both be bounded and succeed. For clients that read the response it now succeeds, like a part. If nginx misses their close, only a pause of the node stops the write.
+All other clients keep the bound, and their 503 still follows the storing of the chunks.
+
+| Option, judged by reading | Verdict |
+|---|---|
+| Exclude the storing of chunks from the age | Removes the bound for every abandoned upload under load, also where nginx has seen the close. |
+| Pass on the close of every large upload | Silently drops a complete upload whose client does not read the response. A client that the list lacks only risks a 503. |
+| Take `Expect: 100-continue` as the sign of a reading client | It promises only that the client reads the interim response. |
+| Pass on the close of an SDK's small writes too | They store no chunks that a 503 would waste, and would lose the limit of 3 s on repetition. |
+| Refuse before the last chunks are stored | The age reaches 6 s only while they are stored, so it saves little, and the upload still fails. |
+| A connect timeout of 0.5 s | Allows five silent nodes, but a congested link could then fail every node. |
+
 ## What no fix can change
 
 A request that is late on its way to the node looks like a new one from a client with a slow clock. That covers a network that delivers the data of a closed socket
@@ -50,4 +74,6 @@ Within the 10 s, a write can still undo a newer one: nothing tells a client that
 ## Tests
 
 `process.TestResumedNodeExecutesNoWriteWhoseClientLeftLongAgo`, `process.TestNginxRepeatsAReadButNoOldWrite`, `process.TestNginxPassesOnTheCloseOfALongWrite`,
+`process.TestNginxPassesOnTheCloseOfALargeUploadIfItsClientReadsTheResponse`, `s3api.TestSlowUploadSucceedsIfItsProxyPassesOnAClose`,
+`s3api.TestPipelinedWriteInheritsTheAgeOfThePreviousOne`, `s3api.TestRequestAgeHasOnlyTheDelaysThatMayHaveHeldItsEndBack`,
 `TestOldWriteIsProposedOnlyForAClientThatIsKnownToWait`, `TestLeaderRefusesAProposalThatArrivesAfterItsDeadline` and `s3api.TestWriteThatHasWaitedInASocketIsRefusedIfItsClientMayHaveLeft`.

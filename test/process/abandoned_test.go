@@ -133,7 +133,7 @@ func TestNginxPassesOnTheCloseOfALongWrite(t *testing.T) {
 		require.NoError(t, err)
 		for _, start := range []string{
 			"PUT /a/b HTTP/1.1\r\nX-Amz-Copy-Source: a/c", "PUT /a/b?X-Amz-Date=1&x-amz-copy-source=a%2Fc HTTP/1.1",
-			"PUT /a/b?partNumber=1&uploadId=1 HTTP/1.1", "POST /a?delete HTTP/1.1", "POST /a?delete= HTTP/1.1",
+			"PUT /a/b?partNumber=1&uploadId=1 HTTP/1.1", "POST /a?delete HTTP/1.1", "POST /a?delete= HTTP/1.1", "POST /a?kavrel-replica HTTP/1.1",
 		} {
 			connection, err := net.Dial("tcp", strings.TrimPrefix(endpoint, "http://"))
 			require.NoError(t, err)
@@ -146,6 +146,52 @@ func TestNginxPassesOnTheCloseOfALongWrite(t *testing.T) {
 			case <-time.After(50 * time.Second):
 				return fmt.Errorf("nginx keeps the request %q open until its read timeout", start)
 			}
+		}
+		return nil
+	})
+}
+
+// A node that trusts the header for a hidden close would propose an abandoned write, and one without it refuses a slow upload.
+func TestNginxPassesOnTheCloseOfALargeUploadIfItsClientReadsTheResponse(t *testing.T) {
+	runCluster(t, 3, func(_ context.Context, bed *testbed.Testbed) error {
+		headerValues, canceled := make(chan string), make(chan struct{})
+		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			value := request.Header.Get("X-Kavrel-Proxy-Passes-Close")
+			_, _ = io.Copy(io.Discard, request.Body) // A failure ends the context.
+			if headerValues <- value; value != "" {
+				<-request.Context().Done()
+				canceled <- struct{}{}
+			}
+		}))
+		defer server.Close()
+		address := server.Listener.Addr().String()
+		endpoint, err := startNginx(t, bed, []string{address, address, address})
+		require.NoError(t, err)
+		large := "\r\nContent-Length: 100000\r\n\r\n" + strings.Repeat("o", 100_000)
+		const chunked = "\r\nTransfer-Encoding: chunked\r\n\r\n1\r\no\r\n0\r\n\r\n"
+		for remainder, expected := range map[string]string{
+			"Amz-Sdk-Invocation-Id: 1" + large:                                           "1",
+			"Amz-Sdk-Invocation-Id: 1\r\nX-Amz-Decoded-Content-Length: 100000" + chunked: "1",
+			"X-Amz-Content-Sha256: " + strings.Repeat("a", 64) + large:                   "1",
+			"User-Agent: MinIO (linux; amd64) minio-go/v7.0.70" + large:                  "1",
+			"Amz-Sdk-Invocation-Id: 1\r\nContent-Length: 1\r\n\r\no":                     "",
+			"User-Agent: Lavf/60.3.100\r\nX-Kavrel-Proxy-Passes-Close: 1" + large:        "",
+			"User-Agent: Mozilla/5.0" + chunked:                                          "",
+		} {
+			connection, err := net.Dial("tcp", strings.TrimPrefix(endpoint, "http://"))
+			require.NoError(t, err)
+			_, err = fmt.Fprintf(connection, "PUT /a/b HTTP/1.1\r\nHost: %s\r\n%s", bed.GetConfig().Host, remainder)
+			require.NoError(t, err)
+			actual := <-headerValues
+			require.NoError(t, connection.Close())
+			if actual != "" {
+				select {
+				case <-canceled:
+				case <-time.After(50 * time.Second):
+					return fmt.Errorf("nginx keeps the upload %.100q open until its read timeout", remainder)
+				}
+			}
+			require.Equal(t, expected, actual, "%.100q", remainder)
 		}
 		return nil
 	})

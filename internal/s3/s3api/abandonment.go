@@ -20,6 +20,12 @@ const (
 	proxyRetryTimeout = 3 * time.Second
 	// maxBufferedBytes exceeds what the sockets and a proxy between a client and the node hold with Linux's defaults.
 	maxBufferedBytes = 32 << 20
+	// maxBacklogWait exceeds the time for which reads wait while the bytes that a delay has held back in those buffers arrive.
+	maxBacklogWait = 2 * time.Second
+	// minInheritedAge saves a fast request the system call that tests for the end of its stream.
+	minInheritedAge = time.Millisecond
+	// proxyPassesCloseHeader is non-empty if the proxy closes the request's connection when the client closes its own.
+	proxyPassesCloseHeader = "X-Kavrel-Proxy-Passes-Close"
 )
 
 // clientConnection is the state that the consecutive requests of a connection share. Its methods accept nil.
@@ -28,6 +34,8 @@ type clientConnection struct {
 	socket net.Conn
 	// startPausedDuration excludes the pauses of the node that the next request cannot have waited for.
 	startPausedDuration time.Duration
+	// pipelineDelay is the time, without pauses, for which the next request may have waited for earlier ones since the client left.
+	pipelineDelay time.Duration
 }
 
 // clientConnectionKey is the context key of a request's *clientConnection.
@@ -43,10 +51,16 @@ func (s *Server) newConnectionContext(ctx context.Context, connection net.Conn) 
 	return context.WithValue(ctx, clientConnectionKey{}, client)
 }
 
-// finishRequest forgets the pauses so far, unless the client has left. Its pipelined requests may then precede them.
-func (c *clientConnection) finishRequest(pauses *pauseMeter) {
-	if pausedDuration := pauses.getPausedDuration(time.Now()); c != nil && pausedDuration != c.startPausedDuration && !c.hasEndOfStream() {
-		c.startPausedDuration = pausedDuration
+// finishRequest forgets the delays so far, unless the client has left. Its pipelined requests may then be as old as the finished one.
+func (c *clientConnection) finishRequest(finished *requestAge) {
+	if c == nil {
+		return
+	}
+	now := time.Now()
+	if age, pausedDuration := finished.measureAge(now); age >= minInheritedAge && c.hasEndOfStream() {
+		c.pipelineDelay = age - pausedDuration
+	} else {
+		c.startPausedDuration = finished.pauses.getPausedDuration(now)
 	}
 }
 
@@ -59,7 +73,9 @@ type requestAge struct {
 	// readTime is the start of the request or the end of its latest read, and readPausedDuration is from that time.
 	readTime           time.Time
 	readPausedDuration time.Duration
-	// previous and current together cover at least the latest maxBufferedBytes. No earlier delay has held the latest byte back.
+	// gap is the time from readTime to the start of the next read, without pauses.
+	gap time.Duration
+	// previous and current together cover at least the latest maxBufferedBytes or maxBacklogWait. No earlier delay has held the latest byte back.
 	previous, current readWindow
 }
 
@@ -69,12 +85,14 @@ type readWindow struct {
 	startPausedDuration time.Duration
 	// longestGap is the longest time between two reads, without pauses.
 	longestGap time.Duration
+	// waitDuration is the time within reads, without pauses.
+	waitDuration time.Duration
 }
 
 func (a *requestAge) initialize(pauses *pauseMeter, client *clientConnection, now time.Time) {
 	a.pauses, a.readTime, a.readPausedDuration = pauses, now, pauses.getPausedDuration(now)
 	if a.current.startPausedDuration = a.readPausedDuration; client != nil {
-		a.current.startPausedDuration = client.startPausedDuration
+		a.current.startPausedDuration, a.current.longestGap = client.startPausedDuration, client.pipelineDelay
 	}
 	a.previous = a.current
 }
@@ -83,14 +101,17 @@ func (a *requestAge) startRead(now time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	pausedDuration := a.pauses.getPausedDuration(now) - a.readPausedDuration
-	a.current.longestGap = max(a.current.longestGap, now.Sub(a.readTime)-pausedDuration)
+	a.gap = now.Sub(a.readTime) - pausedDuration
+	a.current.longestGap = max(a.current.longestGap, a.gap)
 }
 
 func (a *requestAge) finishRead(now time.Time, byteCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.readTime, a.readPausedDuration = now, a.pauses.getPausedDuration(now)
-	if a.current.byteCount += byteCount; a.current.byteCount >= maxBufferedBytes {
+	pausedDuration := a.pauses.getPausedDuration(now)
+	a.current.waitDuration += now.Sub(a.readTime) - a.gap - (pausedDuration - a.readPausedDuration)
+	a.readTime, a.readPausedDuration = now, pausedDuration
+	if a.current.byteCount += byteCount; a.current.byteCount >= maxBufferedBytes || a.current.waitDuration >= maxBacklogWait {
 		a.previous, a.current = a.current, readWindow{startPausedDuration: a.readPausedDuration}
 	}
 }
@@ -125,7 +146,7 @@ func (r *request) CheckAbandonment() (time.Duration, error) {
 		return maxAge - age, nil
 	case r.http.Context().Err() != nil || r.client.hasEndOfStream():
 		return 0, object.ErrRequestAbandoned.WithMessage("The request has waited for %s, and its client has closed the connection.", age.Round(time.Millisecond))
-	case r.isProxied && (pausedDuration > maxAge || !r.route.mayRunLong()):
+	case r.isProxied && (pausedDuration > maxAge || !r.route.mayRunLong() && r.getHeader(proxyPassesCloseHeader) == ""):
 		// nginx also misses an end of stream that arrives while it waits for the node to read.
 		return 0, object.ErrRequestAbandoned.WithMessage("The request has waited for %s behind a proxy, which hides whether its client has left.", age.Round(time.Millisecond))
 	}

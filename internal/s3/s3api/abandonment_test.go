@@ -55,4 +55,15 @@ func TestRequestAgeHasOnlyTheDelaysThatMayHaveHeldItsEndBack(t *testing.T) {
 	requireAge(25 * time.Second)
 	readBytes(1, 0, 0)
 	requireAge(0)
+
+	// A wait for the client ends a delay, but only if it follows that delay.
+	readBytes(1, time.Minute, 20*time.Second)
+	advanceTime(time.Minute, 0)
+	readBytes(1, maxBacklogWait/2, 0)
+	readBytes(1, maxBacklogWait/2-1, 0)
+	requireAge(80 * time.Second)
+	readBytes(1, 1, 0)
+	requireAge(time.Minute)
+	readBytes(1, maxBacklogWait, 0)
+	requireAge(0)
 }

@@ -100,7 +100,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	defer r.logPanic()
 	defer r.releaseDocumentMemory()
 	r.client, _ = r.ctx.Value(clientConnectionKey{}).(*clientConnection)
-	defer r.client.finishRequest(&s.pauses)
+	defer r.client.finishRequest(&r.body.age)
 	r.body.age.initialize(&s.pauses, r.client, receivedTime)
 	if r.isMutation() {
 		release := r.delayCancellation()
