@@ -12,6 +12,8 @@ because a gateway there may still have the old policy.
 
 The opposite order disclosed too: a client replaced or deleted confidential objects and then made the bucket public, and the policy overtook a backlog.
 So a replica takes restrictions at once, and grants only when the source's complete time has passed the settings. Meanwhile it keeps its complete time.
+A review found two faults in that: the first settings of a failback were exempt, and a statement with one more resource counted as removed for as long as one version failed.
+Statements are now intersected by their principals, actions and resources.
 
 | Option | Verdict |
 |---|---|
@@ -21,6 +23,6 @@ So a replica takes restrictions at once, and grants only when the source's compl
 | Wait for the control leader | Each change of a setting would delay versions by up to a second, and show the replication as failing. |
 
 **Cost.** After a change of the bucket's record, the versions under way are refused once. Later versions wait while the replica's control group has no majority.
-A grant arrives one lag later, and a failed version holds it back. An edited Allow statement allows nothing at the replica until then.
+A grant arrives one lag later, and a failed version holds it back. An Allow statement with an edited condition allows nothing at the replica until then.
 
 **Tests.** `TestVersionFollowsTheSettingsThatPrecededIt`, `TestGrantFollowsTheChangesThatPrecededIt` and `shard.TestReplicatedVersionRefusesEarlierSettings`.

@@ -26,7 +26,7 @@ func listSiteGuards() []guard {
 		{"P8", "a recovery of the destination is a gap",
 			"internal/shard/feed.go", " || operation.IsDestinationRecovered", " || false", nameScenario("TestRecoveryOfTheDestinationIsAGapUntilAComparison")},
 		{"P8", "a grant follows the changes that preceded it",
-			"internal/s3/siteapi/roles.go", "!includesGrants && previous.Replica.SettingsRevision != 0", "false", nameScenario("TestGrantFollowsTheChangesThatPrecededIt")},
+			"internal/s3/siteapi/roles.go", "!includesGrants && (", "false && (", nameScenario("TestGrantFollowsTheChangesThatPrecededIt")},
 		{"P8", "a late attempt changes nothing",
 			"internal/shard/import.go", "stored != nil && !operation.Stamp.Supersedes(stored.Stamp)", "false", convergence},
 		{"P8", "a deletion only hides",

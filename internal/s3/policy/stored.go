@@ -49,8 +49,21 @@ func (d *Document) listPublicPrefixes() (prefixes []string, isPrefixPolicy bool)
 // Intersect gives bucket a policy with each Deny of its own and of otherText, and each Allow that both have.
 // It reports whether that changes a statement. otherText may be empty.
 func Intersect(bucket *cluster.Bucket, otherText string) (isChanged bool) {
+	return intersectStatements(bucket, otherText, func(string, []string) string { return "" })
+}
+
+// intersectStatements is Intersect, but replaces an Allow that others lacks with the result of narrow, unless that is empty.
+func intersectStatements(bucket *cluster.Bucket, otherText string, narrow func(text string, others []string) string) (isChanged bool) {
 	own, others := listStatementTexts(bucket.Policy), listStatementTexts(otherText)
-	merged := slices.DeleteFunc(slices.Clone(own), func(text string) bool { return !isDenyText(text) && !slices.Contains(others, text) })
+	var merged []string
+	for _, text := range own {
+		if !isDenyText(text) && !slices.Contains(others, text) {
+			text = narrow(text, others)
+		}
+		if text != "" {
+			merged = append(merged, text)
+		}
+	}
 	for _, text := range others {
 		if isDenyText(text) && !slices.Contains(merged, text) {
 			merged = append(merged, text)

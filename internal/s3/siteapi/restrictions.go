@@ -8,6 +8,9 @@ import (
 	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
+// maxDeferredPolicyBytes bounds the Deny statements that a replica collects from successive policies while it defers grants.
+const maxDeferredPolicyBytes = 256 << 10
+
 // restrictingSetting protects the versions that were stored after its change, so a failback must not undo that.
 type restrictingSetting struct {
 	name string
@@ -23,7 +26,7 @@ var restrictingSettings = []restrictingSetting{
 		to.IsPublicList, to.IsPublicRead, to.Policy, to.PolicyKind, to.PublicPrefixes = from.IsPublicList, from.IsPublicRead, from.Policy, from.PolicyKind, from.PublicPrefixes
 	}, func(bucket, other *cluster.Bucket) bool {
 		isRevoked := policy.RestrictGrants(bucket, other)
-		return policy.RestrictStatements(bucket, other) || isRevoked
+		return policy.NarrowStatements(bucket, other) || isRevoked
 	}},
 	{"public-access-block-and-ownership", true, func(to, from *cluster.Bucket) {
 		to.PublicAccessBlock, to.ObjectOwnership = from.PublicAccessBlock, from.ObjectOwnership
@@ -82,6 +85,12 @@ func restrictSettings(bucket, source *cluster.Bucket) error {
 
 // deferGrants limits the access to bucket, which has adopted new settings, to what its previous record allows too.
 func deferGrants(bucket, previous *cluster.Bucket) {
+	if len(previous.Policy) > maxDeferredPolicyBytes {
+		// The empty policy has no Allow, and none of the earlier Deny statements.
+		previous = new(*previous)
+		policy.RemoveFrom(previous)
+		bucket.Replica.HasDeferredGrants = true
+	}
 	for _, setting := range restrictingSettings {
 		if setting.isAccess && setting.merge(bucket, previous) {
 			bucket.Replica.HasDeferredGrants = true

@@ -96,7 +96,7 @@ func ApproveIfSafe(bucket *cluster.Bucket, ownID string, isEmpty bool, source st
 
 // AdoptSettings gives a replica the settings of its source, unless it has newer ones. The undelete period, the quota
 // and the notifications belong to each site. If bucket, whose global ID is ownID, is the former source of source,
-// it keeps the restrictions that it has not replicated. Unless includesGrants, only its first settings allow any new access.
+// it keeps the restrictions that it has not replicated. Unless includesGrants, it allows no new access, except with the first settings of another source.
 func AdoptSettings(bucket *cluster.Bucket, ownID string, includesGrants bool, source *cluster.Bucket) error {
 	if err := adoptTerm(bucket, source.Term); err != nil || !LacksSettings(bucket, includesGrants, source) {
 		return err
@@ -118,7 +118,7 @@ func AdoptSettings(bucket *cluster.Bucket, ownID string, includesGrants bool, so
 	if err := restrictSettings(bucket, source); err != nil {
 		return err
 	}
-	if !includesGrants && previous.Replica.SettingsRevision != 0 {
+	if !includesGrants && (previous.Replica.SettingsRevision != 0 || source.FormerSource == ownID) {
 		deferGrants(bucket, &previous)
 	}
 	return nil
