@@ -86,6 +86,9 @@ func (c *replicationPromoteCommand) Run(ctx context.Context, t *terminal) error 
 	for _, statement := range result.RemovedStatements {
 		t.printNotice("A statement of the source's bucket policy lets everyone delete versions, and is removed: %s", escapeText(statement))
 	}
+	if result.LacksGrants {
+		t.printNotice("The source's latest policy, ACL or public access block allows more than this bucket, which lacks earlier changes. Review those settings, and set them with an S3 client.")
+	}
 	if result.DeliveryError != "" {
 		t.printNotice("The keys of an unavailable shard get 503 until it returns, and it needs no further command; see `kavrel status`: %s", escapeText(result.DeliveryError))
 	}

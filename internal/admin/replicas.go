@@ -78,7 +78,7 @@ func (s *Server) PromoteBucket(ctx context.Context, request *adminapi.ReplicaReq
 		bucket.HasPendingSettings = true
 		// A source has chosen these settings, and must not be able to destroy versions here. A recovery can have removed its approval.
 		hasSourceSettings := bucket.GetSource() != "" || bucket.FormerSource != "" && bucket.Replication == nil
-		if *result = (adminapi.Promotion{}); hasSourceSettings {
+		if *result = (adminapi.Promotion{LacksGrants: bucket.Replica != nil && bucket.Replica.HasDeferredGrants}); hasSourceSettings {
 			result.RemovedStatements = policy.RevokeAnonymousDeletion(bucket)
 		}
 		if hasSourceSettings && !request.KeepsLifecycle {

@@ -220,3 +220,15 @@ func TestGrantFollowsTheChangesThatPrecededIt(t *testing.T) {
 		require.Less(t, f.getReplicaStatus(m).LagSeconds, 5.0)
 	})
 }
+
+func TestPromotionReportsDeferredGrants(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		m := f.GetMachine(0)
+		f.replicateToSelf(m)
+		requireAdminCall(t, m, adminapi.SetQuota, adminapi.QuotaRequest{Bucket: replicaName, PrefixBytes: new(int64(1000))})
+		f.putObject(m, "refused/key", 2000)
+		f.requireStatus(http.StatusNoContent, m, http.MethodPut, "?policy", formatPublicPolicy(bucketName, ""))
+		time.Sleep(10 * time.Second)
+		require.True(t, requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName}).LacksGrants)
+	})
+}

@@ -51,6 +51,8 @@ type Promotion struct {
 	DisabledRules []string `json:"disabled_rules,omitempty"`
 	// RemovedStatements are those of the bucket policy, in JSON.
 	RemovedStatements []string `json:"removed_statements,omitempty"`
+	// LacksGrants means that the bucket allows less than its source, because it lacked changes that preceded the source's settings.
+	LacksGrants bool `json:"lacks_grants,omitempty"`
 	// DeliveryError, unless empty, is the reason for which some shard does not know of the promotion yet.
 	DeliveryError string `json:"delivery_error,omitempty"`
 }
