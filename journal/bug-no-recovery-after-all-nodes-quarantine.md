@@ -21,6 +21,11 @@ use the computed map, so neither changes a node. The seeds get the map first, so
 A gateway keeps its map in such a failure, since no client's bytes reach its log. The first design missed that: a recovery on the gateway
 then advised creating a new cluster. The gateway's map is now one more candidate.
 
+**A loss in the first fix,** found by an independent test of it. One node that had been down still had an older map, so the ordinary recovery ran from that.
+It lacked a bucket, a revocation and the child of a split: 15 of 40 objects got 404 under `HEALED`. Now each recovery of the control group asks the nodes without a map,
+and takes a quarantined map that continues the asked node's. Refusing and naming the node to stop was simpler, but would give up that node's replicas.
+`TestRecoveryPrefersAQuarantinedMapToThatOfALaggingNode` shows it.
+
 **Result.** Release 0.4.0 was made to quarantine the metadata of three nodes with 7,190 objects. This build recovered the cluster in 2 s, and all 200 objects with bodies were read back.
 
 **Tests.** `TestRecoveryAfterEveryNodeHasQuarantinedItsMetadata`, `TestRecoveryResumesAfterOnlyTheMapWasInstalled`,

@@ -26,13 +26,13 @@ type formerMapResponse struct {
 	Branch    Branch     `cbor:"2,keyasint"`
 }
 
-// Succession is a cluster in which no answering storage node has a map, because all have quarantined their metadata.
-// They cannot join without the control group, and a recovery of that group needs a member.
+// Succession is a cluster whose newest map is in quarantined metadata, or in which no answering storage node has a map.
+// Nodes without one cannot join without the control group, and only a member can supply a recovery of that group.
 type Succession struct {
-	// Branch continues the newest map. It has each of Nodes in place of its predecessor.
+	// Branch continues the newest map. It has each of Successors in place of its predecessor.
 	Branch Branch
-	// Nodes have answered, and have no replica.
-	Nodes []cluster.Node
+	// Successors have answered without a map, and Members with an earlier one.
+	Successors, Members []cluster.Node
 }
 
 func (b *Bootstrap) handleFormerMap(ctx context.Context, _ cluster.NodeID, request *formerMapRequest) (_ *formerMapResponse, err error) {
@@ -52,66 +52,87 @@ func (b *Bootstrap) handleFormerMap(ctx context.Context, _ cluster.NodeID, reque
 	return response, nil
 }
 
-// PlanSuccession asks the seeds and the nodes of the newest map, and changes nothing. If a storage node has a map,
-// it returns nil, or ErrNotInitialized if this node has none. It also returns that error if no node has a former map.
-func (b *Bootstrap) PlanSuccession(ctx context.Context) (*Succession, error) {
-	if b.GetMap() != nil && !b.self.IsGatewayOnly {
-		return nil, nil
-	}
-	var newest Branch
-	var nodes []cluster.Node
+// PlanSuccession asks the seeds and the nodes of the newest map, except at silentAddresses, and changes nothing. It returns nil if a storage node has
+// a map and no quarantined one continues this node's. The caller has given this node the newest map of its history, if any.
+func (b *Bootstrap) PlanSuccession(ctx context.Context, silentAddresses []string) (*Succession, error) {
+	own := b.history.getBranch()
+	newest, memberName := own, ""
+	succession := &Succession{}
 	isAsked := map[string]bool{}
-	for addresses := append([]string{b.self.PeerAddress}, b.config.JoinAddresses...); len(addresses) > 0; {
-		addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	for _, address := range silentAddresses {
+		isAsked[address] = true
+	}
+	for addresses := append([]string{b.self.PeerAddress}, b.config.JoinAddresses...); ; {
+		if newest.Map != nil {
+			addresses = append(addresses, b.listPeerAddresses(newest.Map)...)
+		}
+		addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) bool { return isAsked[address] })
+		if len(addresses) == 0 {
+			break
+		}
 		// A silent node is left out, and the plan names it as lost.
 		inspections, _ := callAddresses(ctx, b.localNode, inspectMethod, addresses, &peer.Empty{})
 		for _, address := range addresses {
 			isAsked[address] = true
 		}
-		addresses = nil
-		for _, found := range inspections {
-			if found.ClusterID != 0 && !found.Node.IsGatewayOnly {
-				if b.GetMap() != nil {
-					return nil, nil
-				}
-				return nil, fmt.Errorf("%w, and %s has; send the command there", ErrNotInitialized, found.Node.Name)
-			}
-			if !slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.ID == found.Node.ID }) {
-				nodes = append(nodes, found.Node)
-			}
+		for address, found := range inspections {
 			for _, candidate := range found.Candidates {
 				addresses = append(addresses, candidate.PeerAddress)
 			}
+			if found.ClusterID == 0 {
+				succession.Successors = appendNode(succession.Successors, found.Node)
+			} else if succession.Members = appendNode(succession.Members, found.Node); !found.Node.IsGatewayOnly {
+				memberName = found.Node.Name
+			}
+			// An earlier release lacks the method.
+			if found.ClusterID != 0 && own.Map != nil || found.Node.SupportedVersion < cluster.Version5 {
+				delete(inspections, address)
+			}
+		}
+		if own.Map == nil && memberName != "" {
+			return nil, newRefusal(ErrConflict, "this node has no map, and %s has; send the command there", memberName)
 		}
 		var err error
-		if newest, err = b.fetchNewestFormerMap(ctx, inspections, newest); err != nil {
+		if newest, err = b.fetchNewestFormerMap(ctx, inspections, own, newest); err != nil {
 			return nil, err
 		}
-		if newest.Map != nil {
-			addresses = append(addresses, b.listPeerAddresses(newest.Map)...)
-		}
-		addresses = slices.DeleteFunc(addresses, func(address string) bool { return isAsked[address] })
 	}
-	if newest.Map == nil {
+	switch {
+	case newest.Map == nil:
 		return nil, fmt.Errorf("%w, and no answering node has a readable map in quarantined metadata", ErrNotInitialized)
+	case newest.Map == own.Map && (memberName != "" || len(succession.Successors) == 0):
+		return nil, nil
+	case own.Map != nil && checkAdmission(newest.Map, &b.self, true) != nil:
+		return nil, newRefusal(ErrUnsafe, "a newer map in quarantined metadata has given up %s; stop this node, and send the command to another", b.self.Name)
 	}
-	slices.SortFunc(nodes, func(first, second cluster.Node) int { return cmp.Compare(first.ID, second.ID) })
-	branch, err := registerSuccessors(newest, nodes, b.config.Clock.Now().UnixMilli())
-	return &Succession{branch, nodes}, err
+	succession.Members = slices.DeleteFunc(succession.Members, func(node cluster.Node) bool { return checkAdmission(newest.Map, &node, true) != nil })
+	slices.SortFunc(succession.Successors, func(first, second cluster.Node) int { return cmp.Compare(first.ID, second.ID) })
+	var err error
+	succession.Branch, err = registerSuccessors(newest, succession.Successors, b.config.Clock.Now().UnixMilli())
+	return succession, err
 }
 
-// fetchNewestFormerMap returns the newest of newest and the maps of the inspected nodes.
-func (b *Bootstrap) fetchNewestFormerMap(ctx context.Context, inspections map[string]*inspection, newest Branch) (Branch, error) {
+// appendNode omits a node that has answered at a second address.
+func appendNode(nodes []cluster.Node, node cluster.Node) []cluster.Node {
+	if slices.ContainsFunc(nodes, func(other cluster.Node) bool { return other.ID == node.ID }) {
+		return nodes
+	}
+	return append(nodes, node)
+}
+
+// fetchNewestFormerMap returns the newest of newest and those maps of the inspected nodes that continue own, which may be zero.
+func (b *Bootstrap) fetchNewestFormerMap(ctx context.Context, inspections map[string]*inspection, own, newest Branch) (Branch, error) {
 	responses, err := callAddresses(ctx, b.localNode, formerMapMethod, slices.Collect(maps.Keys(inspections)), &formerMapRequest{getVersion(newest.Map)})
 	if err != nil {
-		return Branch{}, fmt.Errorf("read the maps in quarantined metadata (repeat the command, with this release on every node): %w", err)
+		return Branch{}, fmt.Errorf("read the maps in quarantined metadata (repeat the command, or pass --ignore-quarantined): %w", err)
 	}
 	for address, response := range responses {
-		if newest.Map != nil && response.ClusterID != 0 && response.ClusterID != newest.Map.ClusterID {
+		switch isOtherCluster := newest.Map != nil && response.ClusterID != 0 && response.ClusterID != newest.Map.ClusterID; {
+		case isOtherCluster && own.Map == nil:
 			return Branch{}, newRefusal(ErrUnsafe, "node %q has metadata of cluster %x, and another node of cluster %x; stop the nodes of one of them",
 				inspections[address].Node.Name, uint64(response.ClusterID), uint64(newest.Map.ClusterID))
-		}
-		if getVersion(response.Branch.Map) > getVersion(newest.Map) {
+		case isOtherCluster || getVersion(response.Branch.Map) <= getVersion(newest.Map):
+		case own.Map == nil || response.Branch.Includes(own.Map.GetPosition()):
 			newest = response.Branch
 		}
 	}
@@ -124,7 +145,7 @@ func registerSuccessors(base Branch, nodes []cluster.Node, unixMilli int64) (Bra
 	changes := listForcedUpgradeCommands(m, cluster.Version4)
 	for _, node := range nodes {
 		request := &registration{Node: node}
-		if holder := m.FindNode(node.Name); holder != nil && holder.ID != node.ID {
+		if holder := m.FindNode(node.Name); holder != nil {
 			if request.Predecessor = holder.ID; holder.PeerAddress != node.PeerAddress {
 				return Branch{}, newRefusal(ErrDuplicateName, "node %q had the address %s, not %s; start it there for the recovery", node.Name, holder.PeerAddress, node.PeerAddress)
 			}
@@ -141,7 +162,7 @@ func registerSuccessors(base Branch, nodes []cluster.Node, unixMilli int64) (Bra
 // InstallSuccession gives the map to its nodes. The seeds come first, because the others get it from them after an interruption.
 func (b *Bootstrap) InstallSuccession(ctx context.Context, succession *Succession) error {
 	var seeds, others []string
-	for _, node := range succession.Nodes {
+	for _, node := range slices.Concat(succession.Members, succession.Successors) {
 		if slices.Contains(b.config.JoinAddresses, node.PeerAddress) {
 			seeds = append(seeds, node.PeerAddress)
 		} else {
@@ -150,7 +171,7 @@ func (b *Bootstrap) InstallSuccession(ctx context.Context, succession *Successio
 	}
 	for _, addresses := range [][]string{seeds, others} {
 		if _, err := callAddresses(ctx, b.localNode, installMethod, addresses, succession.Branch.makeFullDelta()); err != nil {
-			return fmt.Errorf("give the nodes the map of their quarantined metadata (repeat the command): %w", err)
+			return fmt.Errorf("give the nodes the map of their quarantined metadata (repeat the command, and stop a node that keeps refusing it): %w", err)
 		}
 	}
 	return nil

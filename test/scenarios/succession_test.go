@@ -93,9 +93,9 @@ func TestRecoveryResumesAfterOnlyTheMapWasInstalled(t *testing.T) {
 		f.requireHealed()
 		f.quarantineAllMetadata(f.ListMachines()...)
 		agent := f.GetMachine(0).GetNode().Control
-		succession, err := agent.PlanSuccession(t.Context())
+		succession, err := agent.PlanSuccession(t.Context(), nil)
 		require.NoError(t, err)
-		succession.Nodes = succession.Nodes[:1]
+		succession.Successors = succession.Successors[:1]
 		require.NoError(t, agent.InstallSuccession(t.Context(), succession))
 		for _, m := range f.ListMachines() {
 			m.CutPower(0)
@@ -110,10 +110,32 @@ func TestRecoveryResumesAfterOnlyTheMapWasInstalled(t *testing.T) {
 	})
 }
 
+// The map of the returning node lacks a shard, whose keys its parent has removed.
+func TestRecoveryPrefersAQuarantinedMapToThatOfALaggingNode(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 5}, func(t *testing.T, f *fixture) {
+		f.putObjects(f.GetMachine(0), splitKeyCount)
+		lagging := f.AddMachine()
+		requireAdminCall(t, f.GetMachine(0), adminapi.UpdateSettings, adminapi.Settings{IsRebalancePaused: new(true)})
+		f.startMachines(lagging)
+		f.waitUntil("the node has joined", time.Minute, func() bool { return lagging.GetNode().Control.GetMap() != nil })
+		lagging.Kill()
+		f.splitShard(onlyShard)
+		time.Sleep(5 * time.Second)
+		f.quarantineAllMetadata(f.ListRunningMachines()...)
+		f.startMachines(lagging)
+
+		plan := requireAdminCall(t, lagging, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true})
+		require.Len(t, plan.Groups, 3)
+		requireAdminCall(t, lagging, adminapi.Recover, adminapi.RecoverRequest{})
+		f.requireSplitCluster()
+	})
+}
+
 func TestNodeWithQuarantinedMetadataRecoversNothingBesideAMember(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		f.quarantineAllMetadata(f.ListMachines()[:2]...)
 		_, err := simcluster.CallAdmin(t.Context(), f.GetMachine(0), adminapi.Recover, &adminapi.RecoverRequest{})
 		require.ErrorContains(t, err, "node2 has; send the command there")
+		require.NotContains(t, err.Error(), "cluster init")
 	})
 }

@@ -93,16 +93,21 @@ func (s *Service) planFromHead(ctx context.Context, request *adminapi.RecoverReq
 	o := &health.Observation{
 		Time: s.config.Clock.Now(), Map: control.AddAnsweringNodes(kept.Map, discarded, survey.HasAnswered), IsHistoryExcluded: isExcluded,
 	}
-	o.Reports, o.Errors = observer.CallNodes(ctx, s.observer, o.Map, observer.ListPresentNodes(o.Map),
-		observer.LimitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {
-			return observer.ReportMethod.Call(ctx, s.config.Endpoint, node, &observer.ReportRequest{})
-		}))
+	s.collectReports(ctx, o, observer.ListPresentNodes(o.Map))
 	p, err := s.planRecovery(ctx, o, request)
 	if err != nil {
 		return nil, err
 	}
 	p.maps = control.Recovery{Kept: kept, Discarded: discarded}
 	return p, nil
+}
+
+// collectReports sets o.Reports and o.Errors.
+func (s *Service) collectReports(ctx context.Context, o *health.Observation, nodes []cluster.NodeID) {
+	o.Reports, o.Errors = observer.CallNodes(ctx, s.observer, o.Map, nodes,
+		observer.LimitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {
+			return observer.ReportMethod.Call(ctx, s.config.Endpoint, node, &observer.ReportRequest{})
+		}))
 }
 
 // checkControlRecovery returns an error if an answering node must be stopped or upgraded first.

@@ -37,10 +37,7 @@ const (
 // The control group comes first, because it records the ID and the removals. A group stays in the plan until its last step, which
 // is atomic, so Recover can be interrupted and repeated.
 func (s *Service) Recover(ctx context.Context, request *adminapi.RecoverRequest) (*adminapi.RecoveryPlan, error) {
-	if plan, err := s.admitSuccessors(ctx, request); plan != nil || err != nil {
-		return plan, err
-	}
-	p, err := s.proposeRecovery(ctx, request)
+	p, err := s.proposeWithSuccessors(ctx, request)
 	if err != nil {
 		return nil, err
 	}

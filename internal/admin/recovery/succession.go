@@ -2,33 +2,62 @@ package recovery
 
 import (
 	"context"
+	"errors"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
-// admitSuccessors makes the nodes members again if all have quarantined their metadata, once request accepts the plan.
-// For a dry run it returns that plan instead. Otherwise it returns nil, and the recovery continues as any other.
-func (s *Service) admitSuccessors(ctx context.Context, request *adminapi.RecoverRequest) (*adminapi.RecoveryPlan, error) {
-	succession, err := s.config.Control.PlanSuccession(ctx)
-	if succession == nil || err != nil {
+// proposeWithSuccessors is proposeRecovery, unless that needs the nodes that have quarantined their metadata. It then
+// makes them members again, if request accepts the plan and is no dry run.
+func (s *Service) proposeWithSuccessors(ctx context.Context, request *adminapi.RecoverRequest) (*proposal, error) {
+	p, planErr := s.proposeRecovery(ctx, request)
+	if s.config.Control.GetMap() != nil && (request.ShouldIgnoreQuarantined || s.config.Control.GetExclusion() != nil || planErr == nil && !p.recoversControl()) {
+		return p, planErr
+	}
+	var silentAddresses []string
+	if p != nil {
+		for node, err := range p.observation.Errors {
+			if !errors.Is(err, transport.ErrReplaced) {
+				silentAddresses = append(silentAddresses, p.observation.Map.Nodes[node].PeerAddress)
+			}
+		}
+	}
+	succession, err := s.config.Control.PlanSuccession(ctx, silentAddresses)
+	if err != nil {
 		return nil, err
+	} else if succession == nil {
+		return p, planErr
 	}
-	o := &health.Observation{Time: s.config.Clock.Now(), Map: succession.Branch.Map, Reports: map[cluster.NodeID]*health.NodeReport{}}
-	for _, node := range succession.Nodes {
-		o.Reports[node.ID] = &health.NodeReport{}
+	if p, err = s.planSuccession(ctx, succession, request); err != nil || request.IsDryRun {
+		return p, err
 	}
-	p, err := s.planRecovery(ctx, o, request)
+	if err = p.recovery.CheckRequest(request); err == nil {
+		err = s.config.Control.InstallSuccession(ctx, succession)
+	}
 	if err != nil {
 		return nil, err
 	}
-	p.recovery.IgnoresQuarantined, p.recovery.HistoryNodes = request.ShouldIgnoreQuarantined, request.HistoryNodes
-	if request.IsDryRun {
-		return &p.recovery.RecoveryPlan, nil
+	return s.proposeRecovery(ctx, request)
+}
+
+// planSuccession plans as if the nodes had the map of succession.
+func (s *Service) planSuccession(ctx context.Context, succession *control.Succession, request *adminapi.RecoverRequest) (*proposal, error) {
+	o := &health.Observation{Time: s.config.Clock.Now(), Map: succession.Branch.Map}
+	var members []cluster.NodeID
+	for _, node := range succession.Members {
+		members = append(members, node.ID)
 	}
-	if err := p.recovery.CheckRequest(request); err != nil {
-		return nil, err
+	s.collectReports(ctx, o, members)
+	for _, node := range succession.Successors {
+		o.Reports[node.ID] = &health.NodeReport{}
 	}
-	return nil, s.config.Control.InstallSuccession(ctx, succession)
+	p, err := s.planRecovery(ctx, o, request)
+	if err == nil {
+		p.recovery.IgnoresQuarantined, p.recovery.HistoryNodes = request.ShouldIgnoreQuarantined, request.HistoryNodes
+	}
+	return p, err
 }
