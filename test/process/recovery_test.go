@@ -143,6 +143,10 @@ func TestRecoveryOfTheControlGroupEndsAHeldUpgrade(t *testing.T) {
 		require.NoError(t, err)
 		// The recovery sets version 4, and the control leader raises that at once.
 		require.GreaterOrEqual(t, status.ClusterVersion, uint32(cluster.Version4))
+		require.NoError(t, waitUntil("the cluster version rises", func() (bool, error) {
+			status, err := fetchNodeStatus(ctx, running[1])
+			return status.ClusterVersion == cluster.SupportedVersion, err
+		}))
 		require.False(t, isRefusingRequests(ctx, t, running[1], plan.RecoveryID))
 
 		// The previous release knows neither the ID nor the header.

@@ -136,6 +136,7 @@ func TestRetriedCopyGetsItsFirstResultWhateverTheSourceBecomes(t *testing.T) {
 				for index, call := range calls {
 					actual := call.requireAttempt(number, http.StatusOK)
 					require.Equal(t, string(expected[index].Body), string(actual.Body))
+					require.NotEmpty(t, actual.Header.Get("X-Amz-Copy-Source-Version-Id"))
 					require.Equal(t, expected[index].Header.Get("X-Amz-Copy-Source-Version-Id"), actual.Header.Get("X-Amz-Copy-Source-Version-Id"))
 					require.Equal(t, expected[index].Header.Get("X-Amz-Version-Id"), actual.Header.Get("X-Amz-Version-Id"))
 				}
