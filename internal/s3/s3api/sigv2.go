@@ -117,8 +117,9 @@ func (r *request) checkSigV2URL() error {
 		return newAmbiguityError("a response-* parameter beside versionId")
 	}
 	// It also adds any later override, such as a type under which the user's upload would run scripts.
+	dispositionType, _, _ := strings.Cut(r.query.Get("response-content-disposition"), ";")
 	if contentType := r.query.Get("response-content-type"); contentType != "" && canRunScripts(contentType) &&
-		!strings.HasPrefix(r.query.Get("response-content-disposition"), "attachment;") &&
+		!strings.EqualFold(strings.Trim(dispositionType, " \t"), "attachment") &&
 		slices.ContainsFunc(r.query, func(p sigv4.Parameter) bool { return isOverride(p) && p.Name < "response-content-type" }) {
 		return newAmbiguityError("the type of a web page beside another response-* parameter")
 	}
