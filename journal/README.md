@@ -523,3 +523,6 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A write-off deleted an object that an excluded node had](bug-write-off-ignored-an-excluded-node.md)
 - [A removal dropped unproven writes without a question](bug-removal-dropped-unproven-writes.md)
 - [`ok-to-stop` counted a stopping holder](bug-stop-check-counted-a-stopping-holder.md)
+- [`ok-to-stop` ignored a failed link between two followers](bug-stop-check-ignored-a-failed-link.md)
+- [A drain waited silently for a target in maintenance](bug-drain-waited-silently-for-maintenance.md)
+- [A recovery of shards alone hid orphaned objects](bug-shard-recovery-hid-orphaned-objects.md)

@@ -87,7 +87,7 @@ type okToStopCommand struct {
 
 func (*okToStopCommand) Help() string {
 	return formatHelp("Exits with status 0 if every group on these nodes keeps a majority of complete voters without them. "+
-		"A voter does not count while its node is stopping, has a stalled body disk or has no space for uploads.",
+		"A voter does not count while its node is stopping, has a stalled body disk or has no space for uploads. The remaining voters must reach each other.",
 		"kavrel node ok-to-stop node3 --wait 10m && ssh node3 systemctl restart kavrel")
 }
 
@@ -191,7 +191,7 @@ func (c *nodeDrainCommand) printPreview(ctx context.Context, t *terminal) error 
 		printTable(t.stdout, "GROUP\tSIZE\tTARGET", preview.Moves, func(move adminapi.Move) []any {
 			totalBytes += move.Bytes
 			if move.Target == "" {
-				move.Target = "(after its current move or repair)"
+				move.Target = "(after a move, a repair or a target's maintenance)"
 			}
 			return []any{move.Group, formatBytes(move.Bytes), move.Target}
 		})

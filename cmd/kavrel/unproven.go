@@ -12,7 +12,7 @@ import (
 )
 
 type unprovenCommands struct {
-	List    unprovenListCommand    `cmd:"" help:"List the writes that former replicas have and their shards lack."`
+	List    unprovenListCommand    `cmd:"" help:"List the writes that former replicas have and their shards may lack."`
 	Discard unprovenDiscardCommand `cmd:"" help:"Delete those writes, and the bodies that are kept for them."`
 }
 
@@ -54,7 +54,7 @@ func printUnprovenListings(t *terminal, listings []unprovenListing) {
 		t.printLine("No node that answers keeps a write that its shard lacks.")
 	}
 	for _, listing := range listings {
-		t.printLine("Shard %d lacks %s that %s has logged.", listing.Shard, english.Plural(len(listing.Writes), "write", ""), listing.Node)
+		t.printLine("Shard %d may lack %s that %s has logged.", listing.Shard, english.Plural(len(listing.Writes), "write", ""), listing.Node)
 		if listing.FirstIndex < listing.FirstSavedIndex {
 			t.printLine("It may also lack any of the %d entries before them, of which the node keeps only the resulting state.", listing.FirstSavedIndex-listing.FirstIndex)
 		}
@@ -62,6 +62,7 @@ func printUnprovenListings(t *terminal, listings []unprovenListing) {
 			printTable(t.stdout, "TIME\tOPERATION\tBUCKET\tKEY", listing.Writes, func(write adminapi.UnprovenWrite) []any {
 				return []any{time.UnixMilli(write.UnixMilli).UTC().Format(time.RFC3339), write.Operation, write.Bucket, write.Key}
 			})
+			t.printLine("A later write may have replaced any of these. Repeat none, above all no delete, without comparing its key with the source.")
 		}
 	}
 }

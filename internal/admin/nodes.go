@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -67,6 +68,9 @@ func (s *Server) GetDrainProgress(ctx context.Context, request *adminapi.NodeReq
 	result := &adminapi.DrainProgress{
 		IsDraining: node.IsDrainRequested, WaitingCount: progress.WaitingCount, MovingCount: progress.MovingCount,
 		IsSafeToRemove: progress.IsSafeToRemove(),
+	}
+	if names := health.ListWithheldTargets(m, node); len(names) > 0 {
+		result.Reason = fmt.Sprintf("%d replicas are waiting, and these nodes take none until `kavrel node maintenance NAME off`: %s", progress.WaitingCount, strings.Join(names, ", "))
 	}
 	if result.IsSafeToRemove {
 		o, err := s.observer.Observe(ctx, observer.ReportTimeout)

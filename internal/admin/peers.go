@@ -27,6 +27,8 @@ var (
 	skipMethod        = peer.Method[skipRequest, adminapi.SkipResult]{Name: "admin.skip", Class: transport.ClassMetadata}
 	drainDiskMethod   = peer.Method[adminapi.DiskRequest, peer.Empty]{Name: "admin.drain-disk", Class: transport.ClassMetadata}
 	checkCopiesMethod = peer.Method[checkRequest, []adminapi.CopyState]{Name: "admin.check-copies", Class: transport.ClassMetadata}
+	// probeLinksMethod returns the nodes of its request with a failed link. It needs cluster.Version5.
+	probeLinksMethod = peer.Method[[]cluster.NodeID, []cluster.NodeID]{Name: "admin.probe-links", Class: transport.ClassMetadata}
 )
 
 var errStoresNothing = errors.New("node is gateway-only and stores nothing")
@@ -52,6 +54,12 @@ func (s *Server) registerPeerMethods() {
 	skipMethod.Handle(endpoint, s.handleSkip)
 	drainDiskMethod.Handle(endpoint, s.handleDrainDisk)
 	checkCopiesMethod.Handle(endpoint, s.handleCheckCopies)
+	probeLinksMethod.Handle(endpoint, s.handleProbeLinks)
+}
+
+func (s *Server) handleProbeLinks(ctx context.Context, _ cluster.NodeID, nodes *[]cluster.NodeID) (*[]cluster.NodeID, error) {
+	failed, _ := s.config.Control.GetLinks().FindFailed(ctx, *nodes, *nodes)
+	return &failed, nil
 }
 
 func (s *Server) listLocalGroups() []*multiraft.Group {

@@ -48,7 +48,7 @@ func (s *Server) ListOrphanedBuckets(ctx context.Context, _ *adminapi.Empty) (*[
 
 // findOrphanedHiddenVersions returns the lost buckets with hidden versions, which no usage counts.
 func (s *Server) findOrphanedHiddenVersions(ctx context.Context, o *health.Observation) (hasHidden map[cluster.BucketID]bool, isPartial bool) {
-	if !control.IsRecovered(o.Map) || o.Map.ClusterVersion < cluster.Version5 {
+	if !mayHaveOrphans(o.Map) || o.Map.ClusterVersion < cluster.Version5 {
 		return nil, false
 	}
 	var queries []shardclient.ShardQuery

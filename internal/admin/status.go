@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	defaultInitTimeout = 10 * time.Minute
 	// stopBackfillTimeout is how long CheckStop waits for the bodies of the writes that preceded it.
 	stopBackfillTimeout = 15 * time.Second
+	// linkReportTimeout exceeds the four seconds that a node may spend on the probe of a link.
+	linkReportTimeout = 6 * time.Second
 )
 
 // GetStatus asks every node and describes the cluster. It gives each observer.ReportTimeout to answer, and never fails.
@@ -120,11 +123,32 @@ func (s *Server) CheckStop(ctx context.Context, request *adminapi.StopRequest) (
 	}
 	for deadline := time.Now().Add(stopBackfillTimeout); ; {
 		result := o.CheckStop(nodes)
+		if result.IsSafe && o.Map.ClusterVersion >= cluster.Version5 {
+			s.probeRequiredLinks(ctx, o, nodes)
+			result = o.CheckStop(nodes)
+		}
 		if result.IsSafe || !o.HasQuorumsWithout(nodes) || time.Now().After(deadline) || !async.Sleep(ctx, pageRetryDelay) {
 			return result, nil
 		}
 		if o, err = s.observer.ObserveWithRequests(ctx, observer.ReportTimeout, observer.BuildRepeatedRequests(o)); err != nil {
 			return nil, err
 		}
+	}
+}
+
+// probeRequiredLinks updates o with the links between the voters that remain without nodes. Two followers exchange no message,
+// so only a probe shows that their link has failed. A node that does not answer loses its report.
+func (s *Server) probeRequiredLinks(ctx context.Context, o *health.Observation, nodes []cluster.NodeID) {
+	links := o.ListRequiredLinks(nodes)
+	answers, failures := observer.CallNodes(ctx, s.observer, o.Map, slices.Collect(maps.Keys(links)),
+		observer.LimitCalls(ctx, linkReportTimeout, func(ctx context.Context, node cluster.NodeID) (*[]cluster.NodeID, error) {
+			return probeLinksMethod.Call(ctx, s.config.Endpoint, node, new(links[node]))
+		}))
+	for node, failedLinks := range answers {
+		o.Reports[node].FailedLinks = *failedLinks
+	}
+	for node, err := range failures {
+		delete(o.Reports, node)
+		o.Errors[node] = err
 	}
 }

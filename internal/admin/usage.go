@@ -113,10 +113,13 @@ func computeQuotaUse(bucket adminapi.Bucket) float64 {
 	return float64(bucket.Usage.Bytes) / float64(bucket.QuotaBytes)
 }
 
+// mayHaveOrphans reports whether a shard can have objects of a bucket that m lacks. A recovery of the control group
+// may lose a bucket, and one of a shard may lose the deletes that had emptied a bucket.
+func mayHaveOrphans(m *cluster.Map) bool { return control.IsRecovered(m) || m.RecoveryID != 0 }
+
 // selectOrphanedUsage returns the buckets of totals that the map had neither before nor after their collection.
 func (s *Server) selectOrphanedUsage(o *health.Observation, totals usageTotals) map[cluster.BucketID]shard.Usage {
-	// Only a recovery removes a bucket that is not empty.
-	if !o.IsMapCurrent || !control.IsRecovered(o.Map) {
+	if !o.IsMapCurrent || !mayHaveOrphans(o.Map) {
 		return nil
 	}
 	orphaned := maps.Clone(totals.Buckets)

@@ -24,6 +24,7 @@ func TestStoppingHolderIsNeitherSpareNorHealed(t *testing.T) {
 		require.True(t, isStopSafe())
 		stopping.GetNode().Replicas.AnnounceStop()
 		result := requireAdminCall(t, other, adminapi.CheckStop, adminapi.StopRequest{Nodes: []string{other.Name}})
+		require.False(t, result.IsSafe)
 		require.Contains(t, result.BlockingGroups[len(result.BlockingGroups)-1].Reason, "complete holders")
 		status := requireAdminCall(t, other, adminapi.GetStatus, adminapi.Empty{})
 		require.Equal(t, "holder "+stopping.Name+" is stopping", status.Shards[0].Reason)

@@ -293,7 +293,7 @@ type DrainProgress struct {
 	WaitingCount   int  `json:"waiting_count"`
 	MovingCount    int  `json:"moving_count"`
 	IsSafeToRemove bool `json:"safe_to_remove"`
-	// Reason says why a node that hosts no replica is not safe to remove.
+	// Reason says why a node that hosts no replica is not safe to remove, or why the drain of a running node moves nothing.
 	Reason string `json:"reason,omitempty"`
 	// HasUnprovenWrites means that those are the Reason, so waiting does not end it.
 	HasUnprovenWrites bool `json:"unproven_writes,omitempty"`

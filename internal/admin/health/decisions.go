@@ -13,11 +13,11 @@ import (
 )
 
 // CheckStop says whether every group with a member on nodes keeps a majority of complete voters that take uploads without them,
-// and every stripe a spare holder.
+// one of which reaches the others, and every stripe a spare holder.
 func (o *Observation) CheckStop(nodes []cluster.NodeID) *adminapi.StopResult {
 	result := &adminapi.StopResult{BlockingGroups: []adminapi.GroupStatus{}}
 	for _, group := range o.ListGroups() {
-		if cause := cmp.Or(group.explainMissingQuorum(nodes, group.findStopDefect), group.explainTooFewHolders(nodes)); cause != "" {
+		if cause := cmp.Or(group.explainMissingQuorum(nodes, group.findStopDefect), group.explainFailedLinks(nodes), group.explainTooFewHolders(nodes)); cause != "" {
 			status := group.BuildStatus()
 			status.Reason = cause
 			result.BlockingGroups = append(result.BlockingGroups, status)

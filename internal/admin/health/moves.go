@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -91,4 +92,32 @@ func (g *Group) ChooseReadSource() *replica.Report {
 		}
 	}
 	return g.GetNewestReport()
+}
+
+// ListWithheldTargets returns the sorted names of the nodes that maintenance keeps from taking the replicas of node,
+// if node is up and its drain has replicas left but no move.
+func ListWithheldTargets(m *cluster.Map, node *cluster.Node) (names []string) {
+	if node.State != cluster.NodeDraining || node.IsDown {
+		return nil
+	}
+	if progress := placement.GetDrainProgress(m, node.ID); progress.WaitingCount == 0 || progress.MovingCount > 0 {
+		return nil
+	}
+	for _, other := range m.Nodes {
+		if other.IsInMaintenance && other.State == cluster.NodeActive && !other.IsGatewayOnly {
+			names = append(names, other.Name)
+		}
+	}
+	slices.SortFunc(names, CompareNodeNames)
+	return names
+}
+
+func (o *Observation) addDrainProblems(list *problemList) {
+	for _, id := range slices.Sorted(maps.Keys(o.Map.Nodes)) {
+		if names := ListWithheldTargets(o.Map, o.Map.Nodes[id]); len(names) > 0 {
+			list.add(adminapi.SeverityWarning, "drain_waits",
+				fmt.Sprintf("The drain of %s moves nothing, and these nodes take no replica during their maintenance: %s.", o.getName(id), summarizeNames(names)),
+				"If this lasts, run `kavrel node maintenance NAME off`, or add a node.")
+		}
+	}
 }

@@ -93,6 +93,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	o.addLifecycleProblems(list)
 	o.addSlowNodes(list, status)
 	o.addLinkProblems(list)
+	o.addDrainProblems(list)
 	addSlowDisks(list, status.Nodes)
 	o.addRepairProblems(list, groups)
 	o.addPlacementProblems(list, groups[1:])

@@ -92,7 +92,7 @@ func (g *Group) explainMissingQuorum(nodes []cluster.NodeID, findDefect func(clu
 	return cause
 }
 
-// HasQuorumsWithout reports whether nothing but missing bodies can make CheckStop refuse nodes.
+// HasQuorumsWithout reports whether nothing but missing bodies or failed links can make CheckStop refuse nodes.
 func (o *Observation) HasQuorumsWithout(nodes []cluster.NodeID) bool {
 	return !slices.ContainsFunc(o.ListGroups(), func(group *Group) bool { return group.explainMissingQuorum(nodes, group.findQuorumDefect) != "" })
 }

@@ -27,6 +27,6 @@ func (o *Observation) addUnprovenProblem(list *problemList) {
 		list.add(adminapi.SeverityWarning, "unproven_writes",
 			fmt.Sprintf("Shards may lack writes of %s, as after a restore or a recovery. The entries and bodies are kept on %s.",
 				english.Plural(logCount, "former replica", ""), summarizeNames(nodeNames)),
-			"`kavrel unproven list` names the keys. Write them again, or run `kavrel unproven discard`.")
+			"`kavrel unproven list` names the keys. The shard may have applied a listed write and replaced it since, so compare each key with its source before you write or delete it again. Then run `kavrel unproven discard`.")
 	}
 }
