@@ -33,6 +33,9 @@ const (
 	// snapshotRepeatDelay lets the acknowledgement of a delivered snapshot arrive. Until then Raft probes at the index
 	// that it asked for, and asks for another snapshot if the log has been truncated beyond that index.
 	snapshotRepeatDelay = 2 * time.Second
+	// The delay before a refused page is repeated doubles between these bounds, and has as much jitter again.
+	minRefusedPageDelay = 10 * time.Millisecond
+	maxRefusedPageDelay = 500 * time.Millisecond
 )
 
 var snapshotMethod = peer.Method[snapshotPage, peer.Empty]{Name: "raft.snapshot", Class: transport.ClassRepair}
@@ -184,15 +187,21 @@ func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage, digest *rowd
 	return nil
 }
 
-// sendSnapshotPage releases body.
+// sendSnapshotPage repeats a page that the receiver refused unhandled, because a failure restarts the transfer at page 0.
+// It releases body.
 func (g *Group) sendSnapshotPage(page snapshotPage, body *buffer.Buffer) error {
 	ctx, cancel := context.WithTimeout(g.ctx, snapshotPageTimeout)
 	defer cancel()
 	defer body.Release()
-	if _, _, err := snapshotMethod.CallWithBodies(ctx, g.host.config.Endpoint, page.To.Node(), &page, body); err != nil {
-		return fmt.Errorf("send page %d: %w", page.Sequence, err)
+	for delay := minRefusedPageDelay; ; delay = min(2*delay, maxRefusedPageDelay) {
+		_, _, err := snapshotMethod.CallWithBodies(ctx, g.host.config.Endpoint, page.To.Node(), &page, body)
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, transport.ErrOverloaded) || !async.Sleep(ctx, delay+rand.N(delay)) || !g.status.Load().IsLeader {
+			return fmt.Errorf("send page %d: %w", page.Sequence, err)
+		}
 	}
-	return nil
 }
 
 func appendField(encoded, field []byte) []byte {
