@@ -28,7 +28,7 @@ func (c *statusCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	return t.printResult(status, func() {
-		printSummary(t, &status.Summary)
+		printSummary(t, &status.Summary, status.Nodes)
 		if status.Control == nil {
 			return
 		}
@@ -45,7 +45,7 @@ func (c *statusCommand) Run(ctx context.Context, t *terminal) error {
 
 func formatHealth(health adminapi.Health) string { return strings.ReplaceAll(string(health), "_", " ") }
 
-func printSummary(t *terminal, s *adminapi.Summary) {
+func printSummary(t *terminal, s *adminapi.Summary, nodes []adminapi.NodeStatus) {
 	headline := formatHealth(s.Health)
 	if s.Space.FullShardCount > 0 {
 		headline += ", uploads refused"
@@ -78,8 +78,11 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 		if !s.Splits.IsIdle() {
 			t.printLine("Splits   %s", describeSplits(s.Splits))
 		}
-		if s.EncryptedNodeCount > 0 {
-			t.printLine("Metadata encrypted on %s of %s nodes, with no plain file or earlier key left on those", formatCount(s.EncryptedNodeCount), formatCount(s.NodeCount))
+		if keyLines := describeMetadataKeys(nodes); len(keyLines) > 0 {
+			t.printLine("Metadata encrypted on %s of %s nodes", formatCount(s.EncryptedNodeCount), formatCount(s.NodeCount))
+			for _, line := range keyLines {
+				t.printLine("         %s", line)
+			}
 		}
 		if s.Scrub.IsPaused {
 			t.printLine("Scrub    paused, because scrub-rate is 0")
@@ -200,7 +203,7 @@ func (c *waitHealedCommand) Run(ctx context.Context, t *terminal) error {
 	}
 	if printErr := t.printResult(summary, func() {
 		if err != nil {
-			printSummary(t, summary)
+			printSummary(t, summary, nil)
 		} else {
 			t.printLine("Healed after %.2f s.", time.Since(startTime).Seconds())
 		}

@@ -62,12 +62,16 @@ func TestMetadataKeyHidesSecretsAndEarlierReleaseRefusesTheDirectory(t *testing.
 			output, err := node.RunAdminCommand(ctx, "status")
 			require.NoError(t, err)
 			require.Contains(t, string(output), "Metadata encrypted on 1 of 1 nodes")
+			key, err := os.ReadFile(flags[1])
+			require.NoError(t, err)
+			require.Contains(t, string(output), "key "+cryptfs.Key(strings.TrimSpace(string(key))).GetID().String()+" is needed by node0")
 			require.NoError(t, node.Stop())
 			for _, secret := range secrets {
 				require.False(t, hasText(readDataFiles(t, node.DataDirectory), secret))
 			}
 		}
 		restartWithFlags("--metadata-key-file", first)
+		restartWithFlags("--metadata-key-file", first, "--previous-metadata-key-file", second) // The files are swapped.
 		restartWithFlags("--metadata-key-file", second, "--previous-metadata-key-file", first)
 
 		expected := readDataFiles(t, node.DataDirectory)
