@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -51,7 +52,7 @@ func (c *devCommand) Run(ctx context.Context, t *terminal) (err error) {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
 	local, err := localcluster.New(localcluster.Config{
-		Binary: binary, Directory: directory, NodeCount: c.Nodes, ShardCount: c.Shards, AllowsSplits: true, BasePort: c.BasePort,
+		Binary: binary, Directory: directory, NodeCount: c.Nodes, ShardCount: c.Shards, AllowsSplits: true, BasePort: c.BasePort, SkipsRemovedNodes: true,
 		Credentials: localcluster.Credentials{AccessKey: accessKey, SecretKey: secretKey, ClusterSecret: clusterSecret},
 		ServerFlags: []string{"--memory", strconv.FormatInt(int64(c.Memory), 10)},
 	})
@@ -59,6 +60,7 @@ func (c *devCommand) Run(ctx context.Context, t *terminal) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, local.Close()) }()
+	defer reportRemovedDevNodes(t, local)
 
 	t.printNotice("Starting %d nodes in %s", len(local.ListNodes()), local.GetConfig().Directory)
 	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
@@ -76,9 +78,16 @@ func (c *devCommand) Run(ctx context.Context, t *terminal) (err error) {
 
 func printDevConnection(t *terminal, local *localcluster.Cluster) error {
 	config := local.GetConfig()
+	nodes := slices.DeleteFunc(local.ListNodes(), func(node *localcluster.Node) bool { return !node.IsRunning() })
+	if len(nodes) == 0 {
+		return fmt.Errorf("every node has exited; the logs are in %s", filepath.Join(config.Directory, "logs"))
+	}
 	connection := devConnection{
-		Endpoints: local.ListEndpoints(), AdminAddress: local.GetNode(0).AdminAddress,
-		AccessKey: config.Credentials.AccessKey, SecretKey: config.Credentials.SecretKey, Directory: config.Directory,
+		AdminAddress: nodes[0].AdminAddress,
+		AccessKey:    config.Credentials.AccessKey, SecretKey: config.Credentials.SecretKey, Directory: config.Directory,
+	}
+	for _, node := range nodes {
+		connection.Endpoints = append(connection.Endpoints, node.GetEndpoint())
 	}
 	return t.printMessage(connection, `Kavrel is ready. Press Ctrl-C to stop it.
 
@@ -96,5 +105,5 @@ In another shell:
 
 To watch it heal in the console, type one of these here: stop %[6]s, start %[6]s, wipe %[6]s
 `, connection.Endpoints[0], connection.AdminAddress, connection.AccessKey, connection.SecretKey, filepath.Join(config.Directory, "logs"),
-		local.GetNode(len(local.ListNodes())-1).Name)
+		nodes[len(nodes)-1].Name)
 }

@@ -43,12 +43,23 @@ func superviseDevNodes(ctx context.Context, t *terminal, local *localcluster.Clu
 				t.printNotice("Error: a line of standard input exceeds %d bytes, so no further command is read", bufio.MaxScanTokenSize)
 			}
 		case <-ticks:
+			reportRemovedDevNodes(t, local)
 			for _, node := range local.ListNodes() {
-				if node.CheckCrash() != nil {
+				if node.CheckCrash() != nil && !node.IsRemoved() {
 					t.printNotice("%[1]s exited and stays down until you type `start %[1]s`; its log is %[2]s", node.Name, node.LogPath)
 					node.Kill()
 				}
 			}
+		}
+	}
+}
+
+// reportRemovedDevNodes reports each exit of a removed node once, after which it no longer counts as a crash.
+func reportRemovedDevNodes(t *terminal, local *localcluster.Cluster) {
+	for _, node := range local.ListNodes() {
+		if node.IsRemoved() {
+			t.printNotice("%[1]s was removed from the cluster, so use another node than %[2]s; `wipe %[1]s` adds it as a new node", node.Name, node.GetEndpoint())
+			node.Kill()
 		}
 	}
 }

@@ -77,7 +77,12 @@ func (c *Cluster) runOnNodes(ctx context.Context, operation func(*Node, context.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(startParallelism)
 	for _, node := range c.ListNodes() {
-		group.Go(func() error { return operation(node, ctx) })
+		group.Go(func() error {
+			if err := operation(node, ctx); err != nil && (!c.config.SkipsRemovedNodes || !node.IsRemoved()) {
+				return err
+			}
+			return nil
+		})
 	}
 	return group.Wait()
 }

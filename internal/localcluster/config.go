@@ -37,6 +37,8 @@ const (
 
 // Config describes a local cluster.
 type Config struct {
+	// SkipsRemovedNodes lets Cluster.Start succeed without the nodes that exit with RemovedExitStatus.
+	SkipsRemovedNodes bool
 	// Binary is the path of the kavrel executable.
 	Binary string
 	// Directory holds all files of the cluster. Reusing it restarts the same cluster.

@@ -20,6 +20,8 @@ const (
 	stopTimeout  = 30 * time.Second
 	pollInterval = 20 * time.Millisecond
 	logTailBytes = 4096
+	// RemovedExitStatus is that of a server whose node the cluster no longer accepts.
+	RemovedExitStatus = 3
 )
 
 // Node is one `kavrel server` process and its directories. Binary, Zone, ExtraFlags and ExtraEnvironment may be changed
@@ -183,6 +185,12 @@ func (n *Node) CheckCrash() error {
 		return fmt.Errorf("%s exited unexpectedly (%s); end of %s:\n%s", n.Name, current.exitState, n.LogPath, n.ReadLogTail())
 	}
 	return nil
+}
+
+// IsRemoved reports whether the process has exited with RemovedExitStatus. Stop and Kill reset it.
+func (n *Node) IsRemoved() bool {
+	current, _ := n.getState()
+	return current != nil && current.hasExited() && current.exitState.ExitCode() == RemovedExitStatus
 }
 
 // ReadLogTail returns the last 4 KiB of the node's log, or the text of the error that prevented reading it.
