@@ -468,9 +468,12 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The latency variance of many sources holds a rebuild at its floor](bug-latency-variance-slows-a-rebuild.md)
 - [Pauses raised the repair rate without a bound](bug-pauses-raise-the-repair-rate.md)
 - [The usual latency tails of many sources slow a rebuild](bug-usual-tails-of-sources-add-up.md)
+- [One refused page restarted a whole snapshot](bug-refused-page-restarts-a-snapshot.md)
 
 ### Commands and the console
 
+- [`status` said that no earlier metadata key was left](bug-status-hides-a-needed-metadata-key.md)
+- [`kavrel dev` did not resume after `node remove`](bug-dev-does-not-resume-after-a-removal.md)
 - [`kavrel-bench` read `010` as 8](bug-bench-reads-octal.md)
 - [Commands had effects and results that they did not state](bug-commands-have-unstated-effects.md)
 - [The console and the status said untrue things](bug-console-says-untrue-things.md)
