@@ -529,3 +529,4 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`ok-to-stop` ignored a failed link between two followers](bug-stop-check-ignored-a-failed-link.md)
 - [A drain waited silently for a target in maintenance](bug-drain-waited-silently-for-maintenance.md)
 - [A recovery of shards alone hid orphaned objects](bug-shard-recovery-hid-orphaned-objects.md)
+- [A split's child listed its parent's keys](bug-split-child-keeps-unrouted-rows.md)

@@ -138,7 +138,7 @@ func (v *view) loadOwnership(state *SplitState) {
 	}
 }
 
-// isForeign reports whether another shard serves n. A bucket without a route is absent, or has had no row here before the cut.
+// isForeign reports whether another shard serves n. A bucket without a route is absent, or has had no row here before the cut or the activation.
 func (v *view) isForeign(n name) bool {
 	return v.ownership.served != cluster.PositionRange{} && v.isOutside(v.ownership.served, n)
 }

@@ -62,6 +62,15 @@ func (c *Copier) ReadChanges(reader pebble.Reader, deletedPrefixes, writtenKeys 
 	return changes, err
 }
 
+// MakeRouteChanges returns the changes that give a child routes.
+func MakeRouteChanges(routes []object.BucketRoute) (changes []object.RowChange) {
+	for _, route := range routes {
+		key := tableRoute.makeKey(0, uint64(route.Bucket))[metastore.GroupPrefixSize:]
+		changes = append(changes, object.RowChange{Kind: object.RowSet, Key: key, Value: codec.Marshal(&route.Routing)})
+	}
+	return changes
+}
+
 // ReadStateRow returns the object.Split.ParentState of shard, and its part of the digest's sum. No object.RowChange has that row.
 func ReadStateRow(reader pebble.Reader, shard cluster.GroupID) (value []byte, sum uint64, err error) {
 	v, key, digest := view{reader: reader, shard: shard}, tableState.makeKey(shard), rowdigest.Digest{}

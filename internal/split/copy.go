@@ -120,14 +120,25 @@ func (c *rowCopy) cutParent(ctx context.Context, kept cluster.PositionRange) err
 	}
 }
 
+// activateChild adds the routes that the copied rows lack. The parent serves its own keys after the cut, so a bucket
+// can get its first rows then. Without a route, the child would list those rows as its own, and never purge them.
 func (c *rowCopy) activateChild(ctx context.Context, activation *object.Split) error {
+	var unrouted []shard.UnroutedBucket
 	changes, err := c.readChanges(ctx, func(rows pebble.Reader) (err error) {
-		activation.ParentState, _, err = shard.ReadStateRow(rows, c.shard.ID())
+		if unrouted, err = shard.ListUnroutedBuckets(rows, c.shard.ID()); err == nil {
+			activation.ParentState, _, err = shard.ReadStateRow(rows, c.shard.ID())
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	// An orphaned bucket does not prevent the refill of a published child. Any other split has checked for one before its cut.
+	routes, _, err := c.findRoutes(ctx, unrouted)
+	if err != nil && !errors.As(err, new(fatalError)) {
+		return err
+	}
+	changes = append(changes, shard.MakeRouteChanges(routes)...)
 	activation.SequenceBase = max(activation.SequenceBase, c.computeSequenceLimit())
 	return c.sendChanges(ctx, changes, activation)
 }

@@ -336,19 +336,33 @@ func (d *driver) cutRange(ctx context.Context, served cluster.PositionRange) err
 // If one of those has versions, the error is a fatalError.
 func (d *driver) addRoutes(ctx context.Context) (absent []cluster.BucketID, err error) {
 	unrouted, err := shard.ListUnroutedBuckets(d.config.Metadata, d.shard.ID())
-	if err != nil || len(unrouted) == 0 {
+	if err != nil {
 		return nil, err
+	}
+	routes, absent, err := d.findRoutes(ctx, unrouted)
+	for page := range slices.Chunk(routes, object.MaxPageSize) {
+		if err := d.propose(ctx, &object.Split{Step: object.SplitAddRoutes, Routes: page}); err != nil {
+			return nil, err
+		}
+	}
+	return absent, err
+}
+
+// findRoutes returns the routes of unrouted, and the buckets that the map lacks.
+// If one of those has versions, it returns both with a fatalError.
+func (d *driver) findRoutes(ctx context.Context, unrouted []shard.UnroutedBucket) (routes []object.BucketRoute, absent []cluster.BucketID, err error) {
+	if len(unrouted) == 0 {
+		return nil, nil, nil
 	}
 	// Only a map that is newer than the rows proves that a bucket is absent.
 	m, err := d.config.Control.SyncMap(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	buckets := make(map[cluster.BucketID]*cluster.Bucket, len(m.Buckets))
 	for _, bucket := range m.Buckets {
 		buckets[bucket.ID] = bucket
 	}
-	var routes []object.BucketRoute
 	for _, found := range unrouted {
 		if bucket := buckets[found.ID]; bucket != nil {
 			routes = append(routes, object.BucketRoute{Bucket: found.ID, Routing: bucket.GetRouting()})
@@ -356,12 +370,7 @@ func (d *driver) addRoutes(ctx context.Context) (absent []cluster.BucketID, err 
 			err = fatalError{fmt.Errorf("it has versions of the orphaned bucket %016x; import or purge that bucket", uint64(found.ID))}
 		}
 	}
-	for page := range slices.Chunk(routes, object.MaxPageSize) {
-		if err := d.propose(ctx, &object.Split{Step: object.SplitAddRoutes, Routes: page}); err != nil {
-			return nil, err
-		}
-	}
-	return absent, err
+	return routes, absent, err
 }
 
 // purgeRows runs only while no child of the shard needs them.
