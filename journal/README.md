@@ -100,7 +100,9 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [online-splits](online-splits.md) | rows through the child's log, and links to bodies |
 | | [automatic-splits](automatic-splits.md) | when to split, the defaults, and balance by range |
 | | [load-generator](load-generator.md) | checked load and the history checker |
-| Safety | [dependable-ci](dependable-ci.md) | the causes of flaky runs, and what each cure changed |
+| Safety | [bugs-of-release-0.4.0](bugs-of-release-0.4.0.md) | each known bug: fixed, partly fixed or not reached; leads |
+| | [version-5-promises](version-5-promises.md) | what the manual promises for coding, splits, sites and users |
+| | [dependable-ci](dependable-ci.md) | the causes of flaky runs, and what each cure changed |
 | | [simulation](simulation.md), [fault-tests](fault-tests.md) | the faults that the tests found |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md), [version-2-review](version-2-review.md), [version-2-promise-check](version-2-promise-check.md), [version-3-promise-check](version-3-promise-check.md), [fast-path-review](fast-path-review.md), [parallel-commit-promise-check](parallel-commit-promise-check.md) | independent checks |
 | | [operations](operations.md) | faults found by following the manual |

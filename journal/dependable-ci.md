@@ -46,3 +46,20 @@ All scenarios passed with their fixed IDs at the first attempt. The number of sc
 | Each guard added its packages to the shared build cache. | The guards use a temporary cache, and run each passing test once. | |
 | Test nodes refused uploads while 8 GiB were free. | Temporary clusters reserve 256 MiB, and `.ci/run` checks the free space first. | |
 | Expected failures ran three times, and could only fail the run. | They run once. | |
+
+## What the runs found
+
+Every failure so far had a cause, and six of the eight were faults of the server.
+
+| Failure | Rate | Cause |
+|---|---|---|
+| `TestRecoverySchedules`, seed 9 | 1 of 7 runs | [A restored majority assigned a child's ID again](bug-restored-majority-assigns-a-child-id-again.md) |
+| The same, seed 65, in a new round | 4 of about 30 | [Two recoveries recreated one shard](bug-concurrent-recoveries-recreate-a-shard-twice.md) |
+| The same, seed 162 | 1 of 240 schedules | The model missed a response in flight |
+| The same, six seeds, before a commit | 6 of 192 schedules | A new step of the recovery waited a second time for each silent node |
+| `TestCodingSchedules`, seed 120 | 1 of 111 | [A child kept a row without a route](bug-split-child-keeps-unrouted-rows.md) |
+| `TestLocalClusterCommands/growth` | once | [`wait-healed --moves` returned early](bug-wait-healed-misses-moves-to-a-new-node.md) |
+| A new scenario of coding | 2 of 80 | Two scans counted a linked fragment as missing |
+| `TestSnapshotFreesTheStateThatItReplacesOnACriticalVolume` | always | It relied on the space of a recycled log |
+
+The temporary cache of 357 guards passed 10 GB. They take 173 minutes of CPU time.
