@@ -125,7 +125,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.directory }} on {{ $labels.instance }} is out of service."
-          action: Mount an empty disk there.
+          action: Mount a sound disk again. Replace a failed one only after kavrel wait-healed.
       - alert: KavrelDiskNearlyFull
         expr: kavrel_chunkstore_disk_free_bytes / kavrel_chunkstore_disk_capacity_bytes < 0.1
         for: 10m

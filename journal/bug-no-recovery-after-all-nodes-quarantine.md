@@ -26,6 +26,8 @@ It lacked a bucket, a revocation and the child of a split: 15 of 40 objects got 
 and takes a quarantined map that continues the asked node's. Refusing and naming the node to stop was simpler, but would give up that node's replicas.
 `TestRecoveryPrefersAQuarantinedMapToThatOfALaggingNode` shows it.
 
+A second independent test showed the same loss if that node still runs release 0.4.0 and gets the command. No later release can change its plan, so the refusal that names it, and the manual, ask for its upgrade first.
+
 **Result.** Release 0.4.0 was made to quarantine the metadata of three nodes with 7,190 objects. This build recovered the cluster in 2 s, and all 200 objects with bodies were read back.
 
 **Tests.** `TestRecoveryAfterEveryNodeHasQuarantinedItsMetadata`, `TestRecoveryResumesAfterOnlyTheMapWasInstalled`,

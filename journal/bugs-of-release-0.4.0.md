@@ -45,6 +45,8 @@ All are from reading, unless they say otherwise.
 - Twelve buckets with the largest lifecycle configuration fill the map's 16 MiB, which access keys share.
 - `cluster import` ignores a lost bucket's hidden versions, and `cluster init --auto-split` is ignored beside an earlier release.
 - A removed node is told to start "with an empty data directory", which would also empty the body disks inside it.
+- The documented restore of a replica's backup got 403 for every object, because it lacks `replication promote`. That was seen once.
+- A recovery from a quarantined map checks the nodes' releases only after it has installed that map.
 - `ok-to-stop` can miss a link that failed in the last 5 s. An excluded node that has been stopped for a minute blocks no write-off.
 
 The fixes of the control group, of imports, of sites and of the operator's commands added no fault or check to the simulation.

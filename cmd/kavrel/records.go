@@ -114,7 +114,7 @@ type keyCreateCommand struct {
 }
 
 func (*keyCreateCommand) Help() string {
-	return formatHelp("The secret is shown only once. The key works on every node immediately, and never for admin commands.",
+	return formatHelp("The secret is shown only once. The command waits up to 5 s for every running node to have the key, which never works for admin commands.",
 		"kavrel key create backup --bucket photos --read-only --expires-in 90d", "kavrel key create camera --bucket photos --prefix camera1/ --no-delete")
 }
 

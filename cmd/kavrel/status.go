@@ -176,7 +176,7 @@ type waitHealedCommand struct {
 }
 
 func (*waitHealedCommand) Help() string {
-	return formatHelp("Exits with status 0 once every voter of every group answers, has every committed body and agrees on the voters. "+
+	return formatHelp("Exits with status 0 once every voter of every group answers, has the body of every write that preceded the command and agrees on the voters. "+
 		"Planned moves delay it only with --moves. It keeps trying while the asked node starts or joins.",
 		"kavrel wait-healed --timeout 30m", "kavrel wait-healed --moves --timeout 1d")
 }

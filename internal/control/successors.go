@@ -90,7 +90,7 @@ func (b *Bootstrap) PlanSuccession(ctx context.Context, silentAddresses []string
 			}
 		}
 		if own.Map == nil && memberName != "" {
-			return nil, newRefusal(ErrConflict, "this node has no map, and %s has; send the command there", memberName)
+			return nil, newRefusal(ErrConflict, "this node has no map, and %s has; send the command there, once that node runs this release", memberName)
 		}
 		var err error
 		if newest, err = b.fetchNewestFormerMap(ctx, inspections, own, newest); err != nil {
