@@ -25,3 +25,6 @@ Sending the row's sequence and revision, and repeating after a change, would hav
 ## Tests
 
 `s3api.TestObjectACLIsDecidedByTheVersionThatItChanges` and the others in `concurrent_change_test.go`
+
+**A fault of the fix,** found by an independent history check in 19 of 304,985 operations. A second read named the delete marker in a 404, so a repeated call could name a later marker
+than its first result. That read is removed: the refusal of an ACL names no marker, as that of tags does not. `TestRefusedACLNamesNoDeleteMarker` shows it.

@@ -22,3 +22,5 @@ An imported object keeps any ETag, so the gateway cannot tell an invented tag fr
 ## Test
 
 `s3api.TestConditionThatCannotBeUnderstoodLetsNoWriteThrough`
+
+Accepting any quoted tag, for imported objects, let `"%2A"` and an ETag in `&quot;` overwrite again, as an independent test showed. A tag may now have only the characters of hexadecimal, base64 and dotted forms.

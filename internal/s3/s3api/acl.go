@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -262,14 +261,7 @@ func putObjectACL(r *request) error {
 			return r.failVersionUpdate(failure)
 		}
 	}
-	err = r.updateVersion(http.StatusOK, update)
-	if errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrMethodNotAllowed) {
-		// This only sets the headers that name a delete marker as the cause.
-		if _, readErr := r.getVersion(); readErr == nil {
-			r.responseHeader.Del(versionIDHeader)
-		}
-	}
-	return err
+	return r.updateVersion(http.StatusOK, update)
 }
 
 // isPublicByBucket reports whether bucket lets everyone read r.key while that has no ACL of its own.

@@ -147,3 +147,17 @@ func TestRecordThatEnablesObjectLockBringsItsPolicy(t *testing.T) {
 	caller.requireCode("AccessDenied", "PUT", "/photos/a", "new", legalHoldHeader, "ON")
 	f.requireCode("NoSuchKey", "GET", "/photos/a", "")
 }
+
+// A read after the refusal could name a later marker, and so give a repeated call another result.
+func TestRefusedACLNamesNoDeleteMarker(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	f.requireSuccess("DELETE", "/photos/a", "")
+	for _, target := range []string{"/photos/a?acl", "/photos/a?tagging"} {
+		body, headers := "<Tagging><TagSet/></Tagging>", []string(nil)
+		if target == "/photos/a?acl" {
+			body, headers = "", []string{aclHeader, "bucket-owner-full-control"}
+		}
+		require.Empty(t, f.requireCode("NoSuchKey", "PUT", target, body, headers...).header.Get(versionIDHeader), target)
+	}
+}

@@ -10,8 +10,9 @@ import (
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
-// etagListElement matches "*" and a quoted entity tag without "*", since an imported object keeps any ETag. An MD5 needs no quotes.
-var etagListElement = regexp.MustCompile(`^[ \t]*(\*|(W/)?("[^"*\x00-\x20\x7f]+"|[0-9a-fA-F]{32}(-[0-9]+)?))[ \t]*$`)
+// etagListElement matches "*" and a quoted entity tag of the characters that stores use, since an imported object keeps its ETag.
+// That excludes an escaped "*" or ETag. An MD5 needs no quotes.
+var etagListElement = regexp.MustCompile(`^[ \t]*(\*|(W/)?("[\w+/=.:-]+"|[0-9a-fA-F]{32}(-[0-9]+)?))[ \t]*$`)
 
 // checkETagList refuses a non-empty If-None-Match of a write that could never match, and so would let every write through.
 func checkETagList(name, value string) error {

@@ -26,7 +26,7 @@ func TestConditionThatCannotBeUnderstoodLetsNoWriteThrough(t *testing.T) {
 	for _, value := range []string{"*", `"*"`, etag, "W/" + etag, strings.Trim(etag, `"`), otherETag + ", " + etag} {
 		requireEachWriteFails("PreconditionFailed", value)
 	}
-	malformed := []string{"'*'", "W/*", "true", ",", `""`, `"`, `"'*'"`, `"a b"`, otherETag + " " + etag, otherETag + `, "*"`}
+	malformed := []string{"'*'", "W/*", "true", ",", `""`, `"`, `"'*'"`, `"a b"`, `"%2A"`, `"&quot;` + strings.Trim(etag, `"`) + `&quot;"`, otherETag + " " + etag, otherETag + `, "*"`}
 	for _, value := range malformed {
 		requireEachWriteFails("InvalidArgument", value)
 	}
