@@ -28,6 +28,8 @@ and takes a quarantined map that continues the asked node's. Refusing and naming
 
 A second independent test showed the same loss if that node still runs release 0.4.0 and gets the command. No later release can change its plan, so the refusal that names it, and the manual, ask for its upgrade first.
 
+An audit of the version gates found that this path raised a held version 3 without a word, and beside nodes of that release. It now makes the same check and announcement as the ordinary one.
+
 **Result.** Release 0.4.0 was made to quarantine the metadata of three nodes with 7,190 objects. This build recovered the cluster in 2 s, and all 200 objects with bodies were read back.
 
 **Tests.** `TestRecoveryAfterEveryNodeHasQuarantinedItsMetadata`, `TestRecoveryResumesAfterOnlyTheMapWasInstalled`,

@@ -46,8 +46,8 @@ All are from reading, unless they say otherwise.
 - `cluster import` ignores a lost bucket's hidden versions, and `cluster init --auto-split` is ignored beside an earlier release.
 - A removed node is told to start "with an empty data directory", which would also empty the body disks inside it.
 - The documented restore of a replica's backup got 403 for every object, because it lacks `replication promote`. That was seen once.
-- A recovery from a quarantined map checks the nodes' releases only after it has installed that map.
 - `ok-to-stop` can miss a link that failed in the last 5 s. An excluded node that has been stopped for a minute blocks no write-off.
 
 The fixes of the control group, of imports, of sites and of the operator's commands added no fault or check to the simulation.
-An independent test ran the fixes of the logs, the control group and the S3 front beside release 0.4.0. Nobody has audited the later ones for missing version gates.
+An independent test ran the fixes of the logs, the control group and the S3 front beside release 0.4.0. An audit by reading, up to 4c6d23b7, found two gaps:
+one in the recovery from a quarantined map, which is fixed, and a mismatched body that an earlier release takes out of quarantine, which is a known issue.

@@ -29,8 +29,9 @@ type formerMapResponse struct {
 // Succession is a cluster whose newest map is in quarantined metadata, or in which no answering storage node has a map.
 // Nodes without one cannot join without the control group, and only a member can supply a recovery of that group.
 type Succession struct {
-	// Branch continues the newest map. It has each of Successors in place of its predecessor.
-	Branch Branch
+	// Branch continues FormerMap, the newest one. It has each of Successors in place of its predecessor.
+	Branch    Branch
+	FormerMap *cluster.Map
 	// Successors have answered without a map, and Members with an earlier one.
 	Successors, Members []cluster.Node
 }
@@ -107,6 +108,7 @@ func (b *Bootstrap) PlanSuccession(ctx context.Context, silentAddresses []string
 	}
 	succession.Members = slices.DeleteFunc(succession.Members, func(node cluster.Node) bool { return checkAdmission(newest.Map, &node, true) != nil })
 	slices.SortFunc(succession.Successors, func(first, second cluster.Node) int { return cmp.Compare(first.ID, second.ID) })
+	succession.FormerMap = newest.Map
 	var err error
 	succession.Branch, err = registerSuccessors(newest, succession.Successors, b.config.Clock.Now().UnixMilli())
 	return succession, err

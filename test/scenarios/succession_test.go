@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -128,6 +130,37 @@ func TestRecoveryPrefersAQuarantinedMapToThatOfALaggingNode(t *testing.T) {
 		require.Len(t, plan.Groups, 3)
 		requireAdminCall(t, lagging, adminapi.Recover, adminapi.RecoverRequest{})
 		f.requireSplitCluster()
+	})
+}
+
+func TestRecoveryFromAQuarantinedMapAnnouncesItsUpgradeAndNeedsEveryRelease(t *testing.T) {
+	var upgradedCount atomic.Int64
+	config := simcluster.Config{ConfigureNode: func(m *machine, config *node.Config) {
+		config.IsGatewayOnly = m.Index == 3
+		if int64(m.Index) >= upgradedCount.Load() {
+			config.MaxClusterVersion = cluster.Version3
+		}
+	}}
+	runScenario(t, config, func(t *testing.T, f *fixture) {
+		asked, gateway := f.GetMachine(0), f.AddMachine()
+		f.startMachines(gateway)
+		f.waitUntil("the gateway has joined", time.Minute, func() bool { return gateway.GetNode().Control.GetMap() != nil })
+		f.putObjects(asked, 10)
+		f.requireHealed()
+		upgradedCount.Store(3)
+		f.quarantineAllMetadata(f.ListMachines()[:3]...)
+		_, err := simcluster.CallAdmin(t.Context(), asked, adminapi.Recover, &adminapi.RecoverRequest{})
+		require.ErrorContains(t, err, "the release of node3 lacks")
+		require.Nil(t, asked.GetNode().Control.GetMap())
+
+		upgradedCount.Store(4)
+		gateway.Stop()
+		require.NoError(t, gateway.Start())
+		time.Sleep(time.Minute)
+		for _, isDryRun := range []bool{true, false} {
+			require.True(t, requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: isDryRun}).IsUpgrade)
+		}
+		f.requireHealed()
 	})
 }
 

@@ -117,9 +117,8 @@ func (s *Service) checkControlRecovery(ctx context.Context, survey *control.Surv
 		return newBadRequest("the nodes at %s run with a recovery that %s lacks, so another would leave two clusters; "+
 			"to keep their history, send the command to one of them, and to give it up, stop them first", strings.Join(survey.ForeignAddresses, ", "), s.config.Name)
 	}
-	if names := s.config.Control.ListEarlierReleases(ctx, m); len(names) > 0 {
-		return newBadRequest("a recovery of the control group needs cluster version %d, which the release of %s lacks; upgrade every running node, and repeat the command",
-			cluster.Version4, strings.Join(names, ", "))
+	if err := s.checkReleases(ctx, m); err != nil {
+		return err
 	}
 	if !slices.ContainsFunc(p.recovery.Groups, func(row adminapi.GroupRecovery) bool { return row.Survivor == "" }) {
 		return nil
@@ -131,6 +130,15 @@ func (s *Service) checkControlRecovery(ctx context.Context, survey *control.Surv
 					node.PeerAddress, node.Name)
 			}
 		}
+	}
+	return nil
+}
+
+// checkReleases returns an error if an answering node of m lacks the version that a recovery of the control group sets.
+func (s *Service) checkReleases(ctx context.Context, m *cluster.Map) error {
+	if names := s.config.Control.ListEarlierReleases(ctx, m); len(names) > 0 {
+		return newBadRequest("a recovery of the control group needs cluster version %d, which the release of %s lacks; upgrade every running node, and repeat the command",
+			cluster.Version4, strings.Join(names, ", "))
 	}
 	return nil
 }

@@ -41,11 +41,18 @@ func (s *Service) proposeWithSuccessors(ctx context.Context, request *adminapi.R
 	if err != nil {
 		return nil, err
 	}
-	return s.proposeRecovery(ctx, request)
+	isUpgrade := p.recovery.IsUpgrade
+	if p, err = s.proposeRecovery(ctx, request); err == nil {
+		p.recovery.IsUpgrade = isUpgrade
+	}
+	return p, err
 }
 
 // planSuccession plans as if the nodes had the map of succession.
 func (s *Service) planSuccession(ctx context.Context, succession *control.Succession, request *adminapi.RecoverRequest) (*proposal, error) {
+	if err := s.checkReleases(ctx, succession.FormerMap); err != nil {
+		return nil, err
+	}
 	o := &health.Observation{Time: s.config.Clock.Now(), Map: succession.Branch.Map}
 	var members []cluster.NodeID
 	for _, node := range succession.Members {
@@ -58,6 +65,7 @@ func (s *Service) planSuccession(ctx context.Context, succession *control.Succes
 	p, err := s.planRecovery(ctx, o, request)
 	if err == nil {
 		p.recovery.IgnoresQuarantined, p.recovery.HistoryNodes = request.ShouldIgnoreQuarantined, request.HistoryNodes
+		p.recovery.IsUpgrade = succession.FormerMap.ClusterVersion < cluster.Version4
 	}
 	return p, err
 }
