@@ -25,6 +25,10 @@ a transition of over about 80,000 stripes in five minutes still looks at risk, a
 Nine histories with coding and splits had 435,000 operations, 350 faults and 228 splits, and no wrong answer.
 
 Three tests of the first fixes found nine more. Six were caused by a fix, four of them by the bound on abandoned writes. All are fixed, except for the parts in the known issues.
+Two tests of the later fixes found two more, and an audit another two. The fixes after 7f11b434 have had no independent test.
+
+At 7f11b434, a history of 304,985 operations through 9 wipes and 11 other faults was linearizable for all 3,276 keys. Its 19 anomalies were one wrong header,
+and a run of two minutes after that fix had none.
 
 ## Leads that nobody has tried
 

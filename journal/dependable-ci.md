@@ -62,4 +62,15 @@ Every failure so far had a cause, and six of the eight were faults of the server
 | A new scenario of coding | 2 of 80 | Two scans counted a linked fragment as missing |
 | `TestSnapshotFreesTheStateThatItReplacesOnACriticalVolume` | always | It relied on the space of a recycled log |
 
-The temporary cache of 357 guards passed 10 GB. They take 173 minutes of CPU time.
+## Full runs
+
+| Commit | Machine | Result |
+|---|---|---|
+| 1602d9e0 | load of 60 to 100 on 32 cores | failed: the space scenario and `growth` |
+| 9a2fd225 | 32 cores, mostly idle | passed in 32 minutes: linters 96 s, tests 688 s, guards 489 s, race tests 365 s, and then the expected failures |
+
+The aim of 25 minutes is missed. The guards take about 170 minutes of CPU time and 22 GB of temporary cache, and the race tests end with five minutes of `internal/control` on one core.
+The expected failures of a full metadata volume, of elections under saturation and of a short clock jump did not show their bugs in that run; nobody has looked for the reason.
+
+Not done yet: 200 runs of each test that has ever flaked, 20 runs of each guard that uses a scenario, five passes in a row, and a run on 2 cores.
+Only seed 120 of the coding schedules had its 200 runs. One of five runs of all 608 schedules failed, so they remain the likeliest cause of a failed run.
