@@ -27,4 +27,5 @@ Sending the row's sequence and revision, and repeating after a change, would hav
 `s3api.TestObjectACLIsDecidedByTheVersionThatItChanges` and the others in `concurrent_change_test.go`
 
 **A fault of the fix,** found by an independent history check in 19 of 304,985 operations. A second read named the delete marker in a 404, so a repeated call could name a later marker
-than its first result. That read is removed: the refusal of an ACL names no marker, as that of tags does not. `TestRefusedACLNamesNoDeleteMarker` shows it.
+than its first result. Removing that read failed a full run, because `TestACLOfADeleteMarkerSetsItsHeaderOnlyOnA404` requires `x-amz-delete-marker`. The read now sets only that header,
+which a repeat can still lack once the key has been written again. The refusal has no version ID, as that of tags has none. `TestRefusedACLNamesNoDeleteMarker` shows it.

@@ -68,9 +68,13 @@ Every failure so far had a cause, and six of the eight were faults of the server
 |---|---|---|
 | 1602d9e0 | load of 60 to 100 on 32 cores | failed: the space scenario and `growth` |
 | 9a2fd225 | 32 cores, mostly idle | passed in 32 minutes: linters 96 s, tests 688 s, guards 489 s, race tests 365 s, and then the expected failures |
+| 6d70ada2 | 32 cores, idle | stopped after two failures: a header that [a late fix had removed](bug-decision-precedes-the-commit.md), and `clustertime.TestRequestsFollowThePeriodAndNotTheCallers` |
+
+That test read its count at the simulated instant at which the next round of requests starts. It failed in 0 of 600 runs alone, and in 50 of 50 once it waited for that round.
+It now reads 100 ms earlier and requires the exact count, which held in 3,200 runs.
 
 The aim of 25 minutes is missed. The guards take about 170 minutes of CPU time and 22 GB of temporary cache, and the race tests end with five minutes of `internal/control` on one core.
 The expected failures of a full metadata volume, of elections under saturation and of a short clock jump did not show their bugs in that run; nobody has looked for the reason.
 
 Not done yet: 200 runs of each test that has ever flaked, 20 runs of each guard that uses a scenario, five passes in a row, and a run on 2 cores.
-Only seed 120 of the coding schedules had its 200 runs. One of five runs of all 608 schedules failed, so they remain the likeliest cause of a failed run.
+Only seed 120 of the coding schedules had its 200 runs. One of six runs of all 608 schedules failed, so they remain the likeliest cause of a failed run.

@@ -195,11 +195,12 @@ func TestQuorumHasATimeWhateverElseIsUnreachable(t *testing.T) {
 
 func TestRequestsFollowThePeriodAndNotTheCallers(t *testing.T) {
 	runFixture(t, "abcdefabcdef", func(f *fixture) {
-		for range 600 {
+		// The calls end before the round that starts after exactly one minute.
+		for index := range 600 {
+			time.Sleep(time.Duration(min(index, 1)) * 100 * time.Millisecond)
 			f.waitForTime(time.Time{}, 1, 7, 12)
-			time.Sleep(100 * time.Millisecond)
 		}
-		require.InDelta(f.t, (peerCount+2)*int(time.Minute/sampleInterval), f.requestCount.Load(), peerCount)
+		require.EqualValues(f.t, (peerCount+2)*int(time.Minute/sampleInterval), f.requestCount.Load())
 	})
 }
 

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -261,7 +262,13 @@ func putObjectACL(r *request) error {
 			return r.failVersionUpdate(failure)
 		}
 	}
-	return r.updateVersion(http.StatusOK, update)
+	err = r.updateVersion(http.StatusOK, update)
+	if errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrMethodNotAllowed) {
+		// This only sets deleteMarkerHeader. The ID could be that of a later marker than the refusal has met.
+		_, _ = r.getVersion()
+		r.responseHeader.Del(versionIDHeader)
+	}
+	return err
 }
 
 // isPublicByBucket reports whether bucket lets everyone read r.key while that has no ACL of its own.
