@@ -14,6 +14,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 )
 
 func (c *testCluster) getTermHistory(index int) termHistory {
@@ -281,4 +282,28 @@ func TestPendingRecordsEndAtAMembershipChange(t *testing.T) {
 	records := log.listPendingRecords()
 	require.Len(t, records, 1)
 	require.Equal(t, EntryID{Term: 2, Index: 1}, records[0].Entry)
+}
+
+// The only voter has no peer from which the recreated group could learn the terms of the old one.
+func TestRecreatedGroupOutranksTheLogOfAnEarlierGeneration(t *testing.T) {
+	runOnSettledCluster(t, 1, func(t *testing.T, c *testCluster) {
+		for range 5 {
+			c.crashNodes(0)
+			c.startNodes(0)
+			c.write("old")
+		}
+		host := c.nodes[0].host
+		voter := cluster.NewReplicaID(c.Endpoints[0].Node(), 256)
+		require.NoError(t, host.QuarantineReplica(testGroup, disktest.ErrInjected))
+		require.NoError(t, host.Bootstrap(testGroup, cluster.Membership{Generation: voter.Generation(), Voters: []cluster.ReplicaID{voter}}, nil))
+		c.write("new")
+		require.Equal(t, []string{"new"}, c.readValues(0))
+		require.NoError(t, host.QuarantineReplica(testGroup, disktest.ErrInjected))
+
+		replicas, err := host.ListQuarantinedReplicas()
+		require.NoError(t, err)
+		require.Len(t, replicas, 2)
+		latest := slices.MaxFunc(replicas, func(a, b QuarantinedReplica) int { return a.Last.Compare(b.Last) })
+		require.Equal(t, voter.Generation(), latest.Membership.Generation, "generation of the log that ends with %v", latest.Last)
+	})
 }

@@ -18,7 +18,7 @@ func listQuarantineGuards() []guard {
 			chunks, "intactSize < l.syncedSize", "false", nameStoreTest("TestLossOfAnySyncedByteOfTheNewestLogIsCorruption")},
 		{"P1", "a recreated group outranks older quarantined logs",
 			"internal/multiraft/lifecycle.go", "getGenerationTerm(membership)", "uint64(0)",
-			nameScenario("TestRecoveryPrefersARecreatedGroupToAnOlderQuarantinedReplica")},
+			namePackageTest("multiraft", "TestRecreatedGroupOutranksTheLogOfAnEarlierGeneration")},
 		{"P1", "a replica saves its unproven entries before it yields",
 			"internal/multiraft/comparison.go", "g.saveUnprovenLog(firstIndex)", "g.saveUnprovenLog(0 * firstIndex)",
 			namePackageTest("multiraft", "TestRestoredVotersKeepAWriteThatIsOnlyInTheirLogs")},
