@@ -3,7 +3,7 @@
 // For each guard it runs a named test on the unmodified source, where it must pass, and then with the guard replaced
 // through `go test -overlay`, where it must fail. It changes no file of the module. Run it in the module's root:
 //
-//	go run ./test/guards [INVARIANT]...
+//	go run ./test/guards [-count N] [INVARIANT]...
 package main
 
 import (
@@ -11,6 +11,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -20,6 +21,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -29,7 +31,11 @@ const (
 	coresPerTest = 2
 	// Each guard adds a copy of all dependent packages to the build cache. Without debug information it is smaller.
 	compilerFlags = "-gcflags=github.com/kavrel/...=-dwarf=false"
+	// maxOutputLength bounds the output of a test in the reason of a failure, in characters.
+	maxOutputLength = 3000
 )
+
+var runCount = flag.Int("count", 1, "number of runs of each test with and without its guard; every run must have the expected outcome")
 
 // guard is a piece of source text without which an invariant does not hold.
 type guard struct {
@@ -43,10 +49,11 @@ type guard struct {
 type testName struct{ directory, name string }
 
 func main() {
+	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	guards := listGuards()
-	if invariants := os.Args[1:]; len(invariants) > 0 {
+	if invariants := flag.Args(); len(invariants) > 0 {
 		guards = slices.DeleteFunc(guards, func(g guard) bool { return !slices.Contains(invariants, g.invariant) })
 	}
 	if err := checkGuards(ctx, guards); err != nil {
@@ -59,6 +66,9 @@ func main() {
 func checkGuards(ctx context.Context, guards []guard) error {
 	if len(guards) == 0 {
 		return errors.New("no guard is selected; expected arguments such as I1 or P2")
+	}
+	if *runCount < 1 {
+		return fmt.Errorf("-count is %d, expected at least 1", *runCount)
 	}
 	cacheDirectory, err := os.MkdirTemp("", "kavrel-guards-cache-")
 	if err != nil {
@@ -77,20 +87,24 @@ func checkGuards(ctx context.Context, guards []guard) error {
 	for _, g := range guards {
 		requirePass[g.test] = sync.OnceValue(func() error { return g.test.requireOutcome(ctx, "PASS") })
 	}
-	failures := make([]error, len(guards))
+	var failureCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(max(runtime.NumCPU()/coresPerTest, 1))
-	for index, g := range guards {
+	for _, g := range guards {
 		group.Go(func() error {
-			status := "ok  "
+			status, reason := "ok  ", ""
 			if err := g.check(ctx, requirePass[g.test]); err != nil {
-				status, failures[index] = "FAIL", fmt.Errorf("%s, %s: %w", g.invariant, g.description, err)
+				failureCount.Add(1)
+				status, reason = "FAIL", "\n    "+strings.Join(strings.Fields(err.Error()), " ")
 			}
-			fmt.Printf("%s %s %-62s %s\n", status, g.invariant, g.description, g.test.name)
+			fmt.Printf("%s %s %-62s %s%s\n", status, g.invariant, g.description, g.test.name, reason)
 			return nil
 		})
 	}
-	return errors.Join(append(failures, group.Wait())...)
+	if err := group.Wait(); err != nil || failureCount.Load() == 0 {
+		return err
+	}
+	return fmt.Errorf("%d of %d guards failed", failureCount.Load(), len(guards))
 }
 
 func (g guard) check(ctx context.Context, requirePass func() error) error {
@@ -143,11 +157,24 @@ func newGoCommand(ctx context.Context, buildFlags []string, arguments ...string)
 }
 
 // requireOutcome runs the test and requires its own result line, so a compile error or a timeout is neither outcome.
+// Each run has a process of its own, because a test without its guard may panic.
 func (n testName) requireOutcome(ctx context.Context, outcome string, flags ...string) error {
-	pattern := "^" + strings.ReplaceAll(n.name, "/", "$/^") + "$"
-	output, err := newGoCommand(ctx, flags, "test", "-v", "-count=1", "-vet=off", "-timeout", testTimeout, "-run", pattern, "./"+n.directory).CombinedOutput()
-	if !bytes.Contains(output, []byte("--- "+outcome+": "+n.name+" ")) {
-		return errors.Join(fmt.Errorf("expected %s of %s; the output ends with:\n%s", outcome, n.name, output[max(len(output)-1000, 0):]), err)
+	directory, err := os.MkdirTemp("", "kavrel-guard-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	binaryPath := filepath.Join(directory, "guard.test")
+	build := newGoCommand(ctx, flags, "test", "-c", "-vet=off", "-ldflags=-s", "-o", binaryPath, "./"+n.directory)
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("compile %s: %w: %.*s", n.directory, err, maxOutputLength, output)
+	}
+	for index := range *runCount {
+		command := exec.CommandContext(ctx, binaryPath, "-test.v", "-test.timeout="+testTimeout, "-test.run=^"+strings.ReplaceAll(n.name, "/", "$/^")+"$")
+		command.Dir, command.Env = n.directory, build.Env
+		if output, err := command.CombinedOutput(); !bytes.Contains(output, []byte("--- "+outcome+": "+n.name+" ")) {
+			return errors.Join(fmt.Errorf("expected %s in run %d; the output starts with: %.*s", outcome, index+1, maxOutputLength, output), err)
+		}
 	}
 	return nil
 }
