@@ -311,6 +311,7 @@ func hasReachedMarker(nextMarker, endMarker string) (bool, error) {
 type replicationRemoveCommand struct {
 	replicationFlags
 	confirmFlags
+	Failback bool `help:"For a promoted bucket: discard the deletions that it records for a failback."`
 }
 
 func (*replicationRemoveCommand) Help() string {
@@ -318,6 +319,9 @@ func (*replicationRemoveCommand) Help() string {
 }
 
 func (c *replicationRemoveCommand) Run(ctx context.Context, t *terminal) error {
+	if c.Failback {
+		return c.discardFailback(ctx, t)
+	}
 	request := adminapi.ReplicationRequest{Bucket: c.Bucket}
 	status, err := callAdmin(ctx, &c.adminFlags, adminapi.GetReplication, request)
 	if err == nil && (status.BacklogCount > 0 || status.CompleteUnixMilli == 0 || status.ScanningShardCount > 0) {
@@ -331,4 +335,15 @@ func (c *replicationRemoveCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	return t.printMessage(result, "Bucket %s is no longer replicated. %s/%s keeps what it has.", c.Bucket, status.Remote, status.RemoteBucket)
+}
+
+func (c *replicationRemoveCommand) discardFailback(ctx context.Context, t *terminal) error {
+	if err := c.confirm(ctx, t, "After this, a failback of %s leaves the versions that were deleted here readable at the other site.", c.Bucket); err != nil {
+		return err
+	}
+	result, err := callAdmin(ctx, &c.adminFlags, adminapi.RemoveReplication, adminapi.ReplicationRequest{Bucket: c.Bucket, DiscardsFailback: true})
+	if err != nil {
+		return err
+	}
+	return t.printMessage(result, "Bucket %s keeps no deletions for a failback.", c.Bucket)
 }

@@ -68,6 +68,15 @@ func (s *Server) AddReplication(ctx context.Context, request *adminapi.Replicati
 
 // RemoveReplication ends a replication and discards its backlog. It changes nothing at the destination.
 func (s *Server) RemoveReplication(ctx context.Context, request *adminapi.ReplicationRequest) (*adminapi.Empty, error) {
+	if request.DiscardsFailback {
+		return &adminapi.Empty{}, s.updateRole(ctx, request.Bucket, func(bucket *cluster.Bucket, _ string) error {
+			if bucket.GetSource() != "" || bucket.Replication != nil {
+				return object.ErrInvalidRequest.WithMessage("Bucket %q is a replica or is replicated, so it keeps no deletions for a failback.", bucket.Name)
+			}
+			bucket.FailbackID = 0
+			return nil
+		})
+	}
 	if _, _, err := s.findReplicatedBucket(ctx, request.Bucket); err != nil {
 		return nil, err
 	}

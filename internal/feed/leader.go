@@ -129,7 +129,7 @@ func (l *leader) reconcile() error {
 			if err := l.keepDeletions(queue); err != nil {
 				return err
 			}
-		} else if queue.EventCount > 0 || queue.Scan.IsRunning || queue.Error != "" {
+		} else if !queue.IsPaused && (queue.EventCount > 0 || queue.Scan.IsRunning || queue.Error != "") {
 			l.wakeWorkers([]object.FeedQueueID{queue.ID})
 		}
 	}
@@ -179,7 +179,7 @@ func computeShardFeedBytes(m *cluster.Map) int64 {
 func planRepairs(m *cluster.Map, queues []*object.FeedQueue, subscriptions map[cluster.BucketID][]object.Subscription) (commands []*object.Command) {
 	for _, bucket := range m.Buckets {
 		// A pending change reaches the shard by its own delivery.
-		if bucket.NeedsDelivery() || bucket.Replication == nil && len(bucket.Notifications)+len(subscriptions[bucket.ID]) == 0 {
+		if bucket.NeedsDelivery() || bucket.Replication == nil && bucket.FailbackID == 0 && len(bucket.Notifications)+len(subscriptions[bucket.ID]) == 0 {
 			continue
 		}
 		operation := object.NewSyncBucket(bucket)

@@ -42,6 +42,10 @@ func (s *Service) PrepareReplication(ctx context.Context, bucket *cluster.Bucket
 	if err != nil {
 		return nil, object.ErrInvalidRequest.WithMessage("Bucket %q of remote %.200q cannot be the destination: %v.", template.RemoteBucket, template.Remote, err)
 	}
+	// Another store would turn a recorded deletion into a delete marker above an object of its own.
+	if bucket.Replication == nil && bucket.FailbackID != 0 && !opened.OrdersByArrival() {
+		next.Replication.ID = bucket.FailbackID
+	}
 	return next.Replication, nil
 }
 

@@ -71,7 +71,7 @@ func newWorker(service *Service, shard replica.Shard, id object.FeedQueueID, wak
 	return &worker{service: service, shard: shard, id: id, wakeup: wakeup, outcomes: make(chan outcome, maxRunningCount+1), needsRead: true, split: shard.GetShardState().Split}
 }
 
-// run returns when the queue is empty or cannot be read. The leader's reconciler starts it again if necessary.
+// run returns when the queue is empty, is paused or cannot be read. The leader's reconciler starts it again if necessary.
 func (w *worker) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer w.tasks.Wait()
@@ -89,7 +89,7 @@ func (w *worker) run(ctx context.Context) {
 			return
 		}
 		w.startTasks(ctx)
-		if w.queue.EventCount == 0 && len(w.window.known) == 0 && !w.isScanning && w.queue.Error == "" {
+		if w.queue.IsPaused || w.queue.EventCount == 0 && len(w.window.known) == 0 && !w.isScanning && w.queue.Error == "" {
 			return
 		}
 		w.waitForWork(ctx, timer, startTime)

@@ -8,6 +8,18 @@ import (
 // getUpdateTerm returns the value of object.UpdateTerms for a change by the current command.
 func (t *transaction) getUpdateTerm() uint32 { return t.bucket.Term + 1 }
 
+// isFailbackDeletion reports whether change, of the given kind, is a client's or a lifecycle rule's removal of a version
+// that the former source of the bucket may have. The scan of a failback finds every other change.
+func (t *transaction) isFailbackDeletion(change versionChange, kind cluster.EventKind) bool {
+	if change.after != nil || !change.before.IsImported && uint32(change.before.Sequence>>object.TermShift) >= t.bucket.Term {
+		return false
+	}
+	command := t.command
+	// While versioning is suspended, a write removes the null version.
+	isOverwrite := command.Put != nil && command.Put.Import == nil || command.CompleteUpload != nil || command.ReplaceMetadata != nil
+	return isOverwrite || kind.IsDeletion() && command.Import == nil
+}
+
 // fenceQueue ends the replication of a bucket that has become a replica. Its new source still has the versions whose
 // deletions are in the queue, and would send them back.
 func (t *transaction) fenceQueue(id object.FeedQueueID) {

@@ -42,6 +42,64 @@ func TestFencedQueueKeepsEachDeletionBeforeAnyVersionArrives(t *testing.T) {
 	f.requireConsistentRows()
 }
 
+// approveSource returns the paused queue of the replica.
+func (f *fixture) approveSource(approval uint32) object.FeedQueueID {
+	f.bucket.FailbackID = approval
+	f.becomeReplica()
+	return object.FeedQueueID{Bucket: f.bucket.ID, Target: uint64(approval)}
+}
+
+func (f *fixture) promoteReplica() {
+	f.bucket.Replica = nil
+	f.bucket.Term++
+	f.syncBucket()
+}
+
+func (f *fixture) deleteVersionByID(id object.VersionID) {
+	f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: importedKey, VersionID: id}}}})
+}
+
+func TestPausedQueueRecordsOnlyRemovalsOfVersionsThatPrecedeThePromotion(t *testing.T) {
+	f := newReplicaFixture(t)
+	queue := f.approveSource(7)
+	null := newImport(4, 1)
+	null.Version.HasVersionID = false
+	for _, operation := range []*object.Import{null, newImport(5, 1), newImport(6, 1), newImport(7, 1)} {
+		require.Nil(t, f.sendImport(operation, true))
+	}
+	f.hideImported(5, 2)
+	// The promotion has not been delivered yet.
+	f.deleteVersionByID(6)
+	f.promoteReplica()
+	f.writeOffVersion(importedKey, 7)
+	f.deleteVersionByID(f.put(importedKey, 10).VersionID)
+	f.bucket.Versioning = cluster.VersioningSuspended
+	f.syncBucket()
+	f.put(importedKey, 10)
+
+	var sequences []object.Sequence
+	for _, event := range f.readEvents(queue) {
+		require.True(t, event.Kind.IsDeletion())
+		sequences = append(sequences, event.Sequence)
+	}
+	require.Equal(t, []object.Sequence{6, 4}, sequences)
+	require.False(t, f.getQueue(queue).Scan.IsRunning)
+	require.Empty(t, f.machine.TakeChangedQueues())
+	f.requireConsistentRows()
+}
+
+func TestNewApprovalDiscardsThePausedQueue(t *testing.T) {
+	f := newReplicaFixture(t)
+	f.approveSource(7)
+	require.Nil(t, f.sendImport(newImport(5, 1), true))
+	f.promoteReplica()
+	f.deleteVersionByID(5)
+	f.approveSource(8)
+	require.Equal(t, 1, f.machine.GetState().FeedQueueCount)
+	require.Nil(t, f.sendImport(newImport(5, 1), true))
+	require.Nil(t, f.get(importedKey, 5).Error)
+}
+
 func TestVersionThatPrecedesTheFenceIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.startReplication()

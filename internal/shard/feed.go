@@ -27,9 +27,15 @@ func (t *transaction) recordEvents(change versionChange) {
 	}
 	subscriptions := t.getSubscriptions(change.name.bucket)
 	kind := t.classifyChange(change)
-	for index := 0; index < len(subscriptions) && kind != 0; index++ {
+	for index := range subscriptions {
 		subscription := &subscriptions[index]
 		id := object.FeedQueueID{Bucket: change.name.bucket, Target: subscription.Target}
+		if subscription.IsPaused && t.isFailbackDeletion(change, kind) {
+			t.updateQueue(id, func(queue *object.FeedQueue) { t.queueForReplication(queue, change, cluster.EventDelete) })
+		}
+		if subscription.IsPaused || kind == 0 {
+			continue
+		}
 		if id.IsReplication() {
 			t.updateQueue(id, func(queue *object.FeedQueue) { t.queueForReplication(queue, change, kind) })
 			continue
@@ -132,7 +138,7 @@ func (t *transaction) queueForReplication(queue *object.FeedQueue, change versio
 			queue.GapReason = object.GapWriteOff
 		}
 		t.allocatePosition(queue)
-	case kind.IsDeletion() && t.hasFeedSpace(queue, deletionShareFactor):
+	case kind.IsDeletion() && t.hasFeedSpace(queue, getDeletionShareFactor(queue)):
 		event.Term = t.bucket.Term
 		t.appendEvent(queue, event)
 	case kind.IsDeletion():
@@ -155,6 +161,14 @@ func (t *transaction) appendGap(queue *object.FeedQueue, reason object.GapReason
 	}
 	queue.GapReason = reason
 	t.appendEvent(queue, gap)
+}
+
+// getDeletionShareFactor gives a paused queue, which may never get a consumer, only the share of a dead webhook.
+func getDeletionShareFactor(queue *object.FeedQueue) int64 {
+	if queue.IsPaused {
+		return eventShareFactor
+	}
+	return deletionShareFactor
 }
 
 func (t *transaction) hasFeedSpace(queue *object.FeedQueue, shareFactor int64) bool {

@@ -120,7 +120,7 @@ func (t *transaction) updateQueue(id object.FeedQueueID, modify func(*object.Fee
 		return
 	}
 	previousPosition := queue.LastPosition
-	if modify(queue); queue.LastPosition != previousPosition {
+	if modify(queue); queue.LastPosition != previousPosition && !queue.IsPaused {
 		t.feed.changedQueues[id] = struct{}{}
 	}
 	if queue.IsUnsubscribed && queue.EventCount == 0 {
@@ -140,7 +140,7 @@ func (t *transaction) syncSubscriptions(operation *object.SyncBucket) {
 	for _, previous := range t.getSubscriptions(bucket) {
 		if !slices.ContainsFunc(operation.Subscriptions, func(next object.Subscription) bool { return next.Target == previous.Target }) {
 			// A webhook still gets the events that it has been promised. A former destination gets nothing.
-			if id := (object.FeedQueueID{Bucket: bucket, Target: previous.Target}); id.IsReplication() && operation.HasSource {
+			if id := (object.FeedQueueID{Bucket: bucket, Target: previous.Target}); id.IsReplication() && operation.HasSource && !previous.IsPaused {
 				t.fenceQueue(id)
 			} else {
 				t.unsubscribe(id, id.IsReplication())
@@ -151,33 +151,35 @@ func (t *transaction) syncSubscriptions(operation *object.SyncBucket) {
 	t.bucket.ReplicationID = 0
 	for _, subscription := range operation.Subscriptions {
 		id := object.FeedQueueID{Bucket: bucket, Target: subscription.Target}
-		if id.IsReplication() {
+		if id.IsReplication() && !subscription.IsPaused {
 			if t.bucket.ReplicationID = uint32(id.Target); t.bucket.ReplicationID != previousID {
 				t.bucket.ReplicationTerm = t.bucket.Term
 			}
 		}
-		t.subscribe(id, subscription.Rules, operation)
+		t.subscribe(id, subscription, operation)
 	}
 	t.storeSubscriptions(bucket, operation.Subscriptions)
 	t.storeBucket()
 }
 
-func (t *transaction) subscribe(id object.FeedQueueID, rules []cluster.NotificationRule, operation *object.SyncBucket) {
+func (t *transaction) subscribe(id object.FeedQueueID, subscription object.Subscription, operation *object.SyncBucket) {
 	previous := t.findQueue(id)
 	if previous == nil {
 		queue := &object.FeedQueue{ID: id, BucketName: operation.BucketName}
-		if len(rules) > 0 {
-			queue.Webhook = rules[0].Webhook
+		if len(subscription.Rules) > 0 {
+			queue.Webhook = subscription.Rules[0].Webhook
 		}
 		t.set(t.makeQueueKey(id), queue)
 		t.state.FeedQueueCount, t.state.FeedTerm = t.state.FeedQueueCount+1, t.feed.term
-	} else if !previous.IsUnsubscribed {
+	} else if !previous.IsUnsubscribed && previous.IsPaused == subscription.IsPaused {
 		return
 	}
 	t.updateQueue(id, func(queue *object.FeedQueue) {
-		if queue.IsUnsubscribed, queue.IsFenced = false, false; operation.IsRepair {
+		switch queue.IsUnsubscribed, queue.IsFenced, queue.IsPaused = false, false, subscription.IsPaused; {
+		case queue.IsPaused:
+		case operation.IsRepair:
 			t.reportLoss(queue, object.GapLostShard)
-		} else if id.IsReplication() {
+		case id.IsReplication():
 			t.requireFullScan(queue)
 		}
 	})
@@ -220,6 +222,10 @@ func (t *transaction) detectRecovery() {
 
 // reportLoss records that the consumer may know more or less than the shard, since an unknown time. It makes no deletion.
 func (t *transaction) reportLoss(queue *object.FeedQueue, reason object.GapReason) {
+	if queue.IsPaused {
+		// It has had no consumer, and its replication starts with a full scan.
+		return
+	}
 	if queue.GapReason = reason; queue.ID.IsReplication() {
 		t.requireFullScan(queue)
 	} else {

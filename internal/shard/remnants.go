@@ -41,7 +41,9 @@ func ListRemnants(reader pebble.Reader, shard cluster.GroupID) (remnants []Remna
 		}
 		for queue := range v.scanQueues(0) {
 			consumer := fmt.Sprintf("the webhook %s of bucket %s", queue.Webhook, queue.BucketName)
-			if queue.ID.IsReplication() {
+			if queue.IsPaused {
+				consumer = "the future failback of bucket " + queue.BucketName
+			} else if queue.ID.IsReplication() {
 				consumer = "the replication of bucket " + queue.BucketName
 			}
 			if queue.EventCount > 0 {

@@ -51,6 +51,8 @@ func listSiteGuards() []guard {
 			"internal/shard/bucket.go", "max(t.bucket.DeliveredRevision, t.command.Bucket.Revision)", "max(t.bucket.DeliveredRevision)", namePackageTest("shard", "TestFirstWriteOfATermRefusesTheFormerSource")},
 		{"P8", "a failback keeps an unreplicated deletion",
 			"internal/shard/feed_queue.go", "id.IsReplication() && operation.HasSource", "false", failback},
+		{"P8", "a failback sends the deletions since the promotion",
+			"internal/feed/replication.go", "next.Replication.ID = bucket.FailbackID", "", nameScenario("TestFailbackSendsTheDeletionsSinceThePromotion")},
 		{"P8", "no version precedes the fence of a failback",
 			"internal/shard/failback.go", "operation.Stamp.Approval != 0 && t.bucket.ReplicationID != 0", "false", namePackageTest("shard", "TestVersionThatPrecedesTheFenceIsRefused")},
 		{"P8", "a failback keeps an unreplicated change",

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,6 +79,61 @@ func TestFailbackKeepsAndListsUnreplicatedChanges(t *testing.T) {
 		extra := requireAdminCall(t, m, adminapi.ListExtraVersions, modelReplication).Versions
 		require.Len(t, extra, 1)
 		require.Equal(t, "deleted", extra[0].Key)
+	})
+}
+
+func TestFailbackSendsTheDeletionsSinceThePromotion(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 3}, func(t *testing.T, f *fixture) {
+		m := f.GetMachine(0)
+		f.replicateToSelf(m)
+		target := f.putVersion(m, "deleted")
+		f.putVersion(m, "kept")
+		f.waitForModel(m)
+		f.RemoteLink.MaxConnectionBytes.Store(1)
+		unreplicated := f.putVersion(m, "only-first")
+		requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName})
+		for _, deleted := range []string{target, unreplicated} {
+			require.Equal(t, http.StatusNoContent, f.sendToReplica(m, http.MethodDelete, "/"+deleted, nil).Status)
+		}
+		require.Equal(t, http.StatusNoContent, f.sendToReplica(m, http.MethodPut, "?policy", formatPublicPolicy(replicaName, "")).Status)
+		for _, m := range f.ListMachines() {
+			m.Stop()
+		}
+		f.startMachines(f.ListMachines()...)
+		f.RemoteLink.MaxConnectionBytes.Store(0)
+		time.Sleep(time.Minute)
+
+		requireAdminCall(t, m, adminapi.AddReplication, failbackReplication)
+		f.waitUntil("the policy has arrived", time.Minute, func() bool {
+			require.NotEqual(t, http.StatusOK, f.getAnonymousStatus(m, bucketName, "deleted"))
+			return f.getAnonymousStatus(m, bucketName, "kept") == http.StatusOK
+		})
+		f.requireStatus(http.StatusNotFound, m, http.MethodGet, target, nil)
+		f.requireStatus(http.StatusOK, m, http.MethodGet, unreplicated, nil)
+		require.EqualValues(t, 1, requireAdminCall(t, m, adminapi.UndeleteVersions, adminapi.ReplicaRequest{Bucket: bucketName}).RestoredCount)
+	})
+}
+
+func TestOperatorDiscardsTheDeletionsOfAFailback(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		m, request := f.GetMachine(0), adminapi.ReplicationRequest{Bucket: replicaName, DiscardsFailback: true}
+		f.replicateToSelf(m)
+		target := f.putVersion(m, "key")
+		f.waitForModel(m)
+		_, err := simcluster.CallAdmin(t.Context(), m, adminapi.RemoveReplication, &request)
+		require.ErrorContains(t, err, "is a replica")
+		requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName})
+		require.Equal(t, http.StatusNoContent, f.sendToReplica(m, http.MethodDelete, "/"+target, nil).Status)
+		hasRemnant := func() bool {
+			remnants, err := shard.ListRemnants(f.waitForLeader(onlyShard).GetNode().Metadata, onlyShard)
+			require.NoError(t, err)
+			return slices.ContainsFunc(remnants, func(remnant shard.Remnant) bool { return strings.Contains(remnant.Description, "failback") })
+		}
+		require.True(t, hasRemnant())
+		requireAdminCall(t, m, adminapi.RemoveReplication, request)
+		require.False(t, hasRemnant())
+		f.failBack(m)
+		f.requireStatus(http.StatusOK, m, http.MethodGet, target, nil)
 	})
 }
 

@@ -59,6 +59,8 @@ type ReplicationRequest struct {
 	Marker       string `json:"marker,omitempty"`
 	// ListsKeptChanges makes ListExtraVersions return the versions whose own deletion or change the destination keeps.
 	ListsKeptChanges bool `json:"kept_changes,omitempty"`
+	// DiscardsFailback makes RemoveReplication discard the deletions that a promoted bucket records for a failback.
+	DiscardsFailback bool `json:"failback,omitempty"`
 }
 
 // ReplicationState summarizes a replication at its source.

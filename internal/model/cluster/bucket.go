@@ -64,6 +64,9 @@ type Bucket struct {
 	FormerSource string `cbor:"224,keyasint,omitempty"`
 	// FormerSettingDigests are the Replica.SettingDigests at that promotion.
 	FormerSettingDigests map[string]uint64 `cbor:"226,keyasint,omitempty"`
+	// FailbackID, unless zero, names the paused queue that records deletions for a failback. It is set from the approval
+	// of a source until the bucket's next replication, which takes it as its ID.
+	FailbackID uint32 `cbor:"227,keyasint,omitempty"`
 	// UndeleteDays is zero for DefaultUndeleteDays.
 	UndeleteDays int `cbor:"225,keyasint,omitempty"`
 }

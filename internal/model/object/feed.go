@@ -38,6 +38,8 @@ type Subscription struct {
 	Target uint64 `cbor:"1,keyasint,omitempty"`
 	// Rules all name the same webhook.
 	Rules []cluster.NotificationRule `cbor:"2,keyasint,omitempty"`
+	// IsPaused means that Target is a cluster.Bucket.FailbackID.
+	IsPaused bool `cbor:"3,keyasint,omitempty"`
 }
 
 // NewSyncBucket returns the operation that delivers the settings of bucket.
@@ -45,6 +47,8 @@ func NewSyncBucket(bucket *cluster.Bucket) *SyncBucket {
 	operation := &SyncBucket{Term: bucket.Term, HasSource: bucket.GetSource() != ""}
 	if bucket.Replication != nil {
 		operation.Subscriptions = []Subscription{{Target: uint64(bucket.Replication.ID)}}
+	} else if bucket.FailbackID != 0 {
+		operation.Subscriptions = []Subscription{{Target: uint64(bucket.FailbackID), IsPaused: true}}
 	}
 	for _, rule := range bucket.Notifications {
 		target := xxh3.HashString(rule.Webhook) | webhookTargetBit
@@ -146,6 +150,8 @@ type FeedQueue struct {
 	// IsDestinationRecovered means that the destination may have lost delivered deletions. No scan can repeat them,
 	// because the absence of a version may be a loss. Only a requested scan clears it, and no later gap does.
 	IsDestinationRecovered bool `cbor:"16,keyasint,omitempty"`
+	// IsPaused is that of the subscription. The queue then has no consumer and no scan, and receives only deletions.
+	IsPaused bool `cbor:"17,keyasint,omitempty"`
 }
 
 // FeedScan is the latest pass of a replication over the versions of its bucket, by key and then oldest first.
@@ -253,6 +259,6 @@ func SetReplication(bucket *cluster.Bucket, replication *cluster.Replication) er
 			return ErrBucketReplicated.WithMessage("Bucket %q is already replicated to %s/%s. Remove that replication first.", bucket.Name, current.Remote, current.RemoteBucket)
 		}
 	}
-	bucket.Replication = &next
+	bucket.Replication, bucket.FailbackID = &next, 0
 	return nil
 }

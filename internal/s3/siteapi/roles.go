@@ -42,6 +42,8 @@ func Approve(bucket *cluster.Bucket, source string, sourceTerm uint32) error {
 	if isNew {
 		awaitsComparison := bucket.Replication != nil || bucket.Replica != nil && bucket.Replica.AwaitsComparison
 		bucket.Replica = &cluster.Replica{Source: source, Approval: rand.Uint32N(math.MaxUint32) + 1, AwaitsComparison: awaitsComparison}
+		// A promotion would be too late, because a shard can take deletions before it has learned of that.
+		bucket.FailbackID = bucket.Replica.Approval
 	}
 	replica := *bucket.Replica
 	replica.MaxTerm = max(replica.MaxTerm, min(max(bucket.Term, sourceTerm), cluster.MaxSourceTerm)+cluster.TermsPerApproval)
