@@ -332,6 +332,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [An extra version was not replicated after an exchange of roles](bug-old-tombstone-refuses-extra-version.md)
 - [Deleted versions returned at a recovered replica without a gap](bug-recovered-replica-undoes-deletions.md)
 - [A failback made a private bucket public](bug-failback-undoes-restrictions.md)
+- [A failback published a version that the promoted site had deleted](bug-failback-publishes-deleted-version.md)
 - [An alias passed a Deny on a storage class](bug-class-alias-passes-deny.md)
 - [Each refused event delayed other keys by 5 s](bug-refused-events-delay-other-keys.md)
 - [A replica served objects that were never public](bug-versions-overtake-settings.md)

@@ -26,6 +26,7 @@ Nine histories with coding and splits had 435,000 operations, 350 faults and 228
 
 Three tests of the first fixes found nine more. Six were caused by a fix, four of them by the bound on abandoned writes. All are fixed, except for the parts in the known issues.
 Two tests of the later fixes found two more, and an audit another two. The fixes after 7f11b434 have had no independent test.
+One of the former, a failback that [published a deleted version](bug-failback-publishes-deleted-version.md), now needs a full queue.
 
 At 7f11b434, a history of 304,985 operations through 9 wipes and 11 other faults was linearizable for all 3,276 keys. Its 19 anomalies were one wrong header,
 and a run of two minutes after that fix had none.
