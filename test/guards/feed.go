@@ -15,7 +15,7 @@ func listFeedGuards() []guard {
 		{"P7", "a recovery is a gap",
 			"internal/shard/machine.go", "t.detectRecovery()", "", losses},
 		{"P7", "a lost subscription is a gap",
-			"internal/shard/feed_queue.go", "false, false; operation.IsRepair", "false, false; false", losses},
+			"internal/shard/feed_queue.go", "case operation.IsRepair:", "case false:", losses},
 		{"P7", "an old revision changes no subscription",
 			"internal/shard/bucket.go", " && t.command.Bucket.Revision >= t.bucket.DeliveredRevision", "",
 			namePackageTest("shard", "TestUnsubscribedWebhookKeepsItsEvents")},
