@@ -49,6 +49,8 @@ type election struct {
 	// lastLeader is the replica that this one followed last. The others do not wait for its campaign delay.
 	lastLeader   cluster.ReplicaID
 	campaignTime time.Time
+	// hasYielded means that the latest campaign has ended in favor of another one, and counts no more pre-votes.
+	hasYielded bool
 	// lastPreVote is the latest request, which arrived at preVoteTime. Raft ignores one while it knows a leader.
 	lastPreVote *raftpb.Message
 	preVoteTime time.Time
@@ -183,6 +185,29 @@ func (g *Group) supportEarlierCampaign() bool {
 	return true
 }
 
+// resolveRivalCampaign lets only one of two campaigns continue, since both would split the vote, and reports whether Raft
+// should receive the rival's pre-vote request. With equal logs that is the campaign of the lower ID, unless it has timed out.
+func (g *Group) resolveRivalCampaign(request *raftpb.Message) (isAdmitted bool) {
+	if g.raft.BasicStatus().RaftState != raft.StatePreCandidate {
+		return true
+	}
+	e, rival := &g.election, cluster.ReplicaID(request.GetFrom())
+	isRunning := time.Since(e.campaignTime) < preVoteTimeout+g.host.queueDelays.getAllowance(rival.Node())
+	switch order := g.storage.state.Last.Compare(getLastEntryOfCandidate(request)); {
+	case order > 0 && !isRunning:
+		// The rival cannot get this vote. It may have ignored this replica's request while it still knew a leader.
+		g.startCampaign()
+	case order != 0 || rival < g.replica:
+	case isRunning:
+		return false
+	default:
+		// A rival that was paused may still grant the request of this campaign.
+		e.hasYielded = true
+		g.scheduleCampaign(voteTimeout)
+	}
+	return true
+}
+
 func getLastEntryOfCandidate(request *raftpb.Message) EntryID {
 	return EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}
 }
@@ -257,7 +282,7 @@ func (g *Group) handleElectionTimer() {
 
 func (g *Group) startCampaign() {
 	if g.mayCampaign() && g.storage.membership.IsVoter(g.replica) {
-		g.election.campaignTime = time.Now()
+		g.election.campaignTime, g.election.hasYielded = time.Now(), false
 		_ = g.raft.Campaign()
 	}
 }

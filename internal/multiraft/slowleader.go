@@ -3,7 +3,6 @@ package multiraft
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -43,6 +42,9 @@ func (g *Group) hasSlowLeader() bool {
 // Before a pre-vote it clears a leader that should be replaced.
 func (g *Group) isAdmittedByElection(message *raftpb.Message) bool {
 	e, sender := &g.election, cluster.ReplicaID(message.GetFrom())
+	if message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() {
+		return !e.hasYielded
+	}
 	if message.GetType() != raftpb.MsgPreVote {
 		return !isLeaderMessage(message) || message.GetTerm() != e.rejectedTerm || time.Since(e.rejectionTime) >= voteTimeout
 	}
@@ -57,8 +59,5 @@ func (g *Group) isAdmittedByElection(message *raftpb.Message) bool {
 		// The sender may have found the leader slow, and this node may see no late request to it.
 		g.host.queueComparison(leader.Node())
 	}
-	// Of two simultaneous campaigns with equal logs, which would split the vote, only that of the lower ID continues.
-	isTie := g.raft.BasicStatus().RaftState == raft.StatePreCandidate &&
-		time.Since(e.campaignTime) < preVoteTimeout+g.host.queueDelays.getAllowance(sender.Node()) && g.storage.state.Last == getLastEntryOfCandidate(message)
-	return !isTie || sender < g.replica
+	return g.resolveRivalCampaign(message)
 }
