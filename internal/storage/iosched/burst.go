@@ -5,14 +5,25 @@ import (
 	"time"
 )
 
-// journal/burst-disks.md has the measurements.
+// journal/burst-disks.md and journal/disk-scheduler-on-noisy-hosts.md have the measurements.
 const (
 	// A window ends after minWindowDuration of busy time and minWindowCount background requests.
 	minWindowDuration, minWindowCount = 20 * time.Millisecond, 4
 	// A window measures the disk only if that was busy for minBusyShare of it.
 	minBusyShare = 0.8
-	// A rate is enforced for trialHold, or for sustainedHold if the disk slows to it again soon after that.
-	trialHold, sustainedHold = time.Second, 30 * time.Second
+	// A limit needs consecutive slow windows with a weight of minSeriesWeight. A stop of the host makes a window slow
+	// through a few requests, which has a weight of one. A limit slows most of them, which has uniformWeight.
+	minSeriesWeight, uniformWeight = 24, 8
+	// A request is late if the disk takes lateFactor times as long for it as at its peak rate.
+	// The disk is congested after minLateCount of those without a timely request.
+	lateFactor, minLateCount = 8, 3
+	// A rate is enforced for trialHold. Each confirmation multiplies the hold by holdFactor, up to sustainedHold.
+	trialHold, sustainedHold, holdFactor = 300 * time.Millisecond, 30 * time.Second, 10
+	// A token bucket makes up for the pause with which a hold begins, and has no tokens for more. So a second measurement
+	// confirms a limit only if the rate since the first is within maxRateError of it.
+	maxRateError = 0.1
+	// Each failed trial doubles the weight that the next needs, up to maxFailedTrialCount times.
+	maxFailedTrialCount = 6
 	// maxRetestDuration bounds the time after a hold in which small pieces use up the tokens that it has saved.
 	maxRetestDuration = 5 * time.Second
 )
@@ -20,70 +31,162 @@ const (
 // burstMeter finds the sustained rate of a disk that slows down after a burst, without pausing. At that rate every
 // request waits for tokens. Just below it the tokens accumulate, and the disk serves clients as it did during the burst.
 type burstMeter struct {
-	// The peak rates are those of the fastest windows without and with mayBeSlow, in bytes per second of busy time.
-	peakRate, smallPiecePeakRate float64
-	hold                         time.Duration
-	limit                        rateLimit
-	window                       busyWindow
+	// peakRate is the highest rate of minWindowCount or more consecutive requests, in bytes per second.
+	peakRate float64
+	// previousRate is that of the previous window, in bytes per second of busy time.
+	previousRate float64
+	lateCount    int
+	hold         time.Duration
+	limit        rateLimit
+	window       busyWindow
+	series       slowSeries
+	// measureTime is when limit was measured, and byteCount has the bytes since then.
+	measureTime time.Time
+	byteCount   int64
+	// failedTrialCount has the trials, and the series that ended by themselves, since the last sustained hold began.
+	failedTrialCount int
 }
+
+// busyWork is the size of requests, and the time for which they kept the disk busy.
+type busyWork struct {
+	bytes    int64
+	duration time.Duration
+}
+
+func (w *busyWork) add(size int64, serviceTime time.Duration) {
+	w.bytes, w.duration = w.bytes+size, w.duration+serviceTime
+}
+
+func (w busyWork) getRate() float64 { return float64(w.bytes) / w.duration.Seconds() }
 
 // busyWindow sums the requests that finished after startTime, when a background request did.
 type busyWindow struct {
-	startTime                time.Time
-	busyTime                 time.Duration
-	bytes, backgroundBytes   int64
-	backgroundCount          int
-	hasLateClient, mayBeSlow bool
+	// firstStartTime is the earliest start of one of the requests.
+	startTime, firstStartTime time.Time
+	// step is the part of all that followed the latest background request.
+	all, step       busyWork
+	backgroundBytes int64
+	// uniformCount is the number of steps that were not much faster than the previous window.
+	backgroundCount, uniformCount int
+	hasLateClient, mayBeSlow      bool
+}
+
+// slowSeries describes consecutive slow windows. startTime is the end of the first, which may have begun during the burst.
+type slowSeries struct {
+	startTime     time.Time
+	bytes         int64
+	weight        int
+	hasLateClient bool
 }
 
 // recordFinish takes the time for which request alone kept the disk busy. isFast means that the disk does not seek.
 func (m *burstMeter) recordFinish(now time.Time, request *Request, serviceTime time.Duration, isFast bool) {
-	window := &m.window
-	window.busyTime, window.bytes = window.busyTime+serviceTime, window.bytes+request.Size
-	if request.Class == Client {
-		window.hasLateClient = window.hasLateClient || now.Sub(request.startTime) > 2*minClientWait
+	window, latency := &m.window, now.Sub(request.startTime)
+	if lateTime := max(2*minClientWait, convertSeconds(lateFactor*float64(request.Size)/max(m.peakRate, 1))); latency < lateTime {
+		m.lateCount = 0
+	} else if isFast && request.Class != Client && serviceTime > lateTime {
+		m.lateCount++
+	}
+	if window.firstStartTime.IsZero() || request.startTime.Before(window.firstStartTime) {
+		window.firstStartTime = request.startTime
+	}
+	m.byteCount += request.Size
+	window.all.add(request.Size, serviceTime)
+	if window.step.add(request.Size, serviceTime); request.Class == Client {
+		window.hasLateClient = window.hasLateClient || latency > 2*minClientWait
 		return
 	}
-	window.backgroundBytes, window.backgroundCount = window.backgroundBytes+request.Size, window.backgroundCount+1
-	if window.busyTime < minWindowDuration || window.backgroundCount < minWindowCount {
+	if window.step.getRate() < 1.5*m.previousRate {
+		window.uniformCount++
+	}
+	window.backgroundBytes, window.backgroundCount, window.step = window.backgroundBytes+request.Size, window.backgroundCount+1, busyWork{}
+	if window.backgroundCount < minWindowCount {
 		return
 	}
-	defer m.restartWindow(now)
-	// Small requests are slow on any disk.
-	if window.mayBeSlow != m.mayBeSlow(now) || window.backgroundBytes < max(int64(window.backgroundCount)*minPieceSize/2, window.bytes/4) {
-		return
+	// A burst may be shorter than a window.
+	if isFast && now.After(window.firstStartTime) {
+		m.peakRate = max(m.peakRate, float64(window.all.bytes)/now.Sub(window.firstStartTime).Seconds())
 	}
-	peakRate, duration := &m.peakRate, now.Sub(window.startTime).Seconds()
-	if window.mayBeSlow {
-		peakRate = &m.smallPiecePeakRate
-	}
-	busyRate := float64(window.bytes) / window.busyTime.Seconds()
-	if isFast {
-		*peakRate = max(*peakRate, busyRate)
-	}
-	// The window that set the limit may have begun during the burst.
-	isSlow := busyRate < *peakRate/2 || m.limit.isEnforced(now) && busyRate < m.limit.rate
-	if isSlow && window.hasLateClient && window.busyTime.Seconds() >= minBusyShare*duration {
-		m.enforceRate(now, float64(window.bytes)/duration)
+	if window.all.duration >= minWindowDuration {
+		m.finishWindow(now)
 	}
 }
+
+// getSlowRate returns the rate below which a window is slow.
+func (m *burstMeter) getSlowRate(now time.Time) float64 {
+	switch {
+	case m.limit.isEnforced(now):
+		return m.limit.rate
+	case m.mayBeSlow(now):
+		// Small pieces are slower than half of peakRate on many disks.
+		return m.limit.rate * (1 + workTolerance)
+	}
+	return m.peakRate / 2
+}
+
+// finishWindow enforces the rate of the slow windows once they are evidence of a limit.
+func (m *burstMeter) finishWindow(now time.Time) {
+	window, series := m.window, &m.series
+	defer func() { m.window = busyWindow{startTime: now, mayBeSlow: m.mayBeSlow(now)} }()
+	m.previousRate = window.all.getRate()
+	isSlow := m.previousRate < m.getSlowRate(now)
+	isBusy := window.all.duration.Seconds() >= minBusyShare*now.Sub(window.startTime).Seconds()
+	// Small requests are slow on any disk.
+	hasLargeRequests := window.backgroundBytes >= max(int64(window.backgroundCount)*minPieceSize/2, window.all.bytes/4)
+	if !isSlow || !isBusy || !hasLargeRequests || window.mayBeSlow != m.mayBeSlow(now) {
+		if !isSlow && series.weight >= minSeriesWeight {
+			m.failedTrialCount++
+		}
+		*series = slowSeries{}
+		return
+	}
+	if series.weight == 0 {
+		series.startTime = now
+	} else {
+		series.bytes += window.all.bytes
+	}
+	if 4*window.uniformCount >= 3*window.backgroundCount {
+		series.weight += uniformWeight
+	} else {
+		series.weight++
+	}
+	if series.hasLateClient = series.hasLateClient || window.hasLateClient; series.bytes > 0 && series.hasLateClient {
+		m.judgeSeries(now, float64(series.bytes)/now.Sub(series.startTime).Seconds())
+	}
+}
+
+// isCongested reports whether the disk has become so slow that clients cannot wait for a measurement with large pieces.
+func (m *burstMeter) isCongested() bool { return m.lateCount >= minLateCount }
 
 // mayBeSlow reports whether a rate is enforced, or a hold has ended so recently that the disk may soon slow down again.
 // Background work then uses few and small pieces.
 func (m *burstMeter) mayBeSlow(now time.Time) bool {
-	return now.Before(m.limit.holdEndTime.Add(min(m.hold, maxRetestDuration)))
+	return now.Before(m.limit.holdEndTime.Add(min(2*m.hold, maxRetestDuration)))
 }
 
-func (m *burstMeter) restartWindow(now time.Time) {
-	m.window = busyWindow{startTime: now, mayBeSlow: m.mayBeSlow(now)}
-}
-
-// enforceRate does not prolong a running hold for the same rate, since one long slowdown is no evidence of a limit.
-func (m *burstMeter) enforceRate(now time.Time, rate float64) {
-	if now.After(m.limit.holdEndTime.Add(2*m.hold)) || math.Abs(rate/m.limit.rate-1) >= workTolerance {
-		m.hold, m.limit.holdEndTime = trialHold, now.Add(trialHold)
-	} else if !m.limit.isEnforced(now) {
-		m.hold, m.limit.holdEndTime = sustainedHold, now.Add(sustainedHold)
+// judgeSeries enforces rate, which is that of the series, if the evidence suffices.
+func (m *burstMeter) judgeSeries(now time.Time, rate float64) {
+	elapsed := now.Sub(m.measureTime)
+	if elapsed > backgroundHold {
+		m.failedTrialCount = 0
 	}
+	// A series counts a piece too many or too few at either end.
+	tolerance := min(maxRateError/2+minPieceSize/float64(m.series.bytes), workTolerance)
+	isRepeated := m.series.weight >= 2*uniformWeight && m.mayBeSlow(now) && math.Abs(rate/m.limit.rate-1) < tolerance
+	switch {
+	case isRepeated && m.limit.isEnforced(now):
+		// The limit was too high. One long slowdown does not confirm it.
+	case isRepeated && (m.hold == sustainedHold || math.Abs(float64(m.byteCount)/elapsed.Seconds()/m.limit.rate-1) < maxRateError):
+		if m.hold = min(holdFactor*m.hold, sustainedHold); m.hold == sustainedHold {
+			m.failedTrialCount = 0
+		}
+		m.limit.holdEndTime, rate = now.Add(m.hold), (rate+m.limit.rate)/2
+	case m.series.weight >= minSeriesWeight<<min(m.failedTrialCount, maxFailedTrialCount):
+		m.hold, m.limit.holdEndTime = trialHold, now.Add(trialHold)
+		m.failedTrialCount++
+	default:
+		return
+	}
+	m.measureTime, m.byteCount, m.series = now, 0, slowSeries{}
 	m.limit = rateLimit{rate: rate, holdEndTime: m.limit.holdEndTime, isShared: true, restrictsBackground: true, refillTime: now.Add(pauseDeficit)}
 }

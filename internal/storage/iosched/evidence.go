@@ -16,10 +16,12 @@ const (
 type limitEvidence struct {
 	// matchCount is the number of consecutive intervals that matched their predecessor.
 	matchCount int
-	// isolatedPauseCount is the number of pauses without a neighbor within maxInterval and without a limit.
+	// isolatedPauseCount is the number of pauses without a close neighbor and without a limit.
 	// It expires backgroundHold after lastIsolatedTime.
 	isolatedPauseCount int
 	lastIsolatedTime   time.Time
+	// meanIsolatedPause is the duration of those pauses, and lastPause that of the latest pause of any kind.
+	meanIsolatedPause, lastPause time.Duration
 	// mayBeIsolated means that only its successor can still explain the latest pause.
 	mayBeIsolated bool
 	// windows holds the work of the rateWindow that began at windowStartTime, and of the two before it.
@@ -39,27 +41,38 @@ func (e *limitEvidence) recordWork(now time.Time, work amounts) {
 }
 
 // recordPause takes a pause that ends at now, duration after the previous one. isLimited means that a measured limit is enforced.
-func (e *limitEvidence) recordPause(now time.Time, duration time.Duration, isLimited bool) {
+func (e *limitEvidence) recordPause(now time.Time, pause, duration time.Duration, isLimited bool) {
 	if now.Sub(e.lastIsolatedTime) > backgroundHold {
-		e.isolatedPauseCount = 0
+		e.isolatedPauseCount, e.meanIsolatedPause = 0, 0
 	}
-	if e.mayBeIsolated && duration > maxInterval && duration <= backgroundHold {
+	if e.mayBeIsolated && !isClose(pause, duration) && duration <= backgroundHold {
 		e.isolatedPauseCount, e.lastIsolatedTime = e.isolatedPauseCount+1, now
+		e.meanIsolatedPause += (e.lastPause - e.meanIsolatedPause) / time.Duration(min(e.isolatedPauseCount, sampleWindow))
 	}
-	e.mayBeIsolated = duration > maxInterval && !isLimited
+	e.lastPause, e.mayBeIsolated = pause, !isClose(pause, duration) && (!isLimited || pause < minLongPause)
+}
+
+// isClose reports whether pause ended as soon after the previous one, by duration, as on a saturated disk.
+func isClose(pause, duration time.Duration) bool {
+	return duration <= min(maxInterval, pause*(burstDuration/minPause))
+}
+
+// resemblesNoise reports whether pause is not much longer than the isolated ones.
+func (e *limitEvidence) resemblesNoise(pause time.Duration) bool {
+	return pause < e.meanIsolatedPause*3/2
 }
 
 // recordMatch reports whether the matches so far prove a limit of rate per second in unit.
 func (e *limitEvidence) recordMatch(unit int, rate float64) bool {
-	requiredCount := min(1+e.isolatedPauseCount, maxMatchCount)
+	requiredCount := 1
+	if e.resemblesNoise(e.lastPause) {
+		requiredCount = min(1+e.isolatedPauseCount, maxMatchCount)
+	}
 	for _, work := range e.windows {
 		if work[unit] > maxWindowRatio*rate*rateWindow.Seconds() {
 			requiredCount = maxMatchCount
 		}
 	}
-	if e.matchCount++; e.matchCount < requiredCount {
-		return false
-	}
-	e.isolatedPauseCount = 0
-	return true
+	e.matchCount++
+	return e.matchCount >= requiredCount
 }

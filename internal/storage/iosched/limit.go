@@ -24,6 +24,8 @@ type rateLimit struct {
 	rate           float64
 	holdEndTime    time.Time
 	holdPauseCount int
+	// pause is the duration of the last pause of the measurement.
+	pause time.Duration
 	// isDeclared means that the operating system reports rate, which then needs no hold.
 	isDeclared bool
 	// isShared means that both directions count.

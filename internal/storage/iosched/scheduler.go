@@ -16,8 +16,6 @@ const (
 	// A disk without a client operation for idleTimeout runs background work up to a cost of idleBacklog at once.
 	idleTimeout = 10 * time.Second
 	idleBacklog = 30 * time.Millisecond
-	// yieldFactor is the time without background work after a stall, relative to the stall.
-	yieldFactor = 4
 	// Each running operation occupies a thread.
 	maxClientCount, maxBackgroundCount = 128, 16
 
@@ -84,8 +82,6 @@ type Request struct {
 
 	submitTime, startTime time.Time
 	cost                  time.Duration
-	// backlog is the cost of the background requests that were running at startTime, including this one.
-	backlog time.Duration
 }
 
 // load sums running requests.
@@ -126,8 +122,6 @@ type Scheduler struct {
 	lastFinishTime time.Time
 	// Until successorDeadline, the disk is kept for a request with IsSuccessor.
 	successorDeadline time.Time
-	// Until yieldEndTime, background work gets only its floor.
-	yieldEndTime time.Time
 }
 
 // Submit queues request.
@@ -184,10 +178,7 @@ func (s *Scheduler) Finish(now time.Time, request *Request) {
 	if request.Kind == Write && request.Size >= minPieceSize && now.Sub(request.startTime).Seconds()*maxPlatterBytesPerSecond < float64(request.Size) {
 		s.hasWriteCache = true
 	}
-	// The pauses of a disk give its rate more exactly.
-	if s.IsInMemory || serviceTime > minPause || s.throttle.getTimeSincePause(now) < maxInterval {
-		s.throttle.burst.restartWindow(now)
-	} else {
+	if !s.IsInMemory {
 		s.throttle.burst.recordFinish(now, request, serviceTime, !s.hasSeeks(Read) || !s.hasSeeks(DurableWrite))
 	}
 	if request.HasSuccessor {
@@ -195,14 +186,6 @@ func (s *Scheduler) Finish(now time.Time, request *Request) {
 	}
 	s.addLoad(request, -1)
 	s.lastFinishTime = now
-	if duration := now.Sub(request.startTime); s.HasLog && request.isStall(duration) && !s.isIdle(now) {
-		s.yieldEndTime = now.Add(yieldFactor * duration)
-	}
-}
-
-// isStall reports whether the duration of a background write shows a saturated disk, but is too short to measure its limit.
-func (r *Request) isStall(duration time.Duration) bool {
-	return r.Class != Client && r.Kind != Read && duration > 2*max(r.backlog, minClientWait) && duration < minPause
 }
 
 // Dispatch starts the requests whose turn it is. If it returns a positive delay, it must be called again after that.
@@ -236,7 +219,7 @@ func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Du
 				return request, 0
 			}
 			_, throttleDelay := s.throttle.getBackgroundCost(now, request)
-			if throttleDelay = max(throttleDelay, s.yieldEndTime.Sub(now), s.successorDeadline.Sub(now)); throttleDelay > 0 {
+			if throttleDelay = max(throttleDelay, s.successorDeadline.Sub(now)); throttleDelay > 0 {
 				wait = min(wait, throttleDelay)
 			} else if chosen == nil || (chosen.Class == class && request.precedes(chosen)) {
 				chosen = request
@@ -279,8 +262,8 @@ func (s *Scheduler) hasSpareTime(now time.Time) bool {
 		return s.background.cost < idleBacklog && s.background.seekingCount == 0
 	}
 	// The clients that a pause has delayed must finish before the next one.
-	hasDelayedClients := s.clients.count > 0 && s.throttle.getTimeSincePause(now) < minPause
-	if s.throttle.burst.mayBeSlow(now) && s.background.count > 1 {
+	hasDelayedClients := s.clients.count > 0 && s.throttle.getTimeSinceLongPause(now) < minPause
+	if burst := &s.throttle.burst; burst.mayBeSlow(now) && s.background.count > 1 || burst.isCongested() && s.background.count > 0 {
 		return false
 	}
 	return !hasDelayedClients && s.clients.cost < maxClientBacklog && s.background.cost < minClientWait
@@ -306,7 +289,6 @@ func (s *Scheduler) start(now time.Time, request *Request) {
 	request.startTime, request.cost = now, s.models[request.Kind].getCost(request.Size)
 	request.HasSuccessor = request.HasSuccessor && s.hasSeeks(request.Kind)
 	s.addLoad(request, 1)
-	request.backlog = s.background.cost
 	s.throttle.recordStart(now, request)
 	request.OnStart()
 }
@@ -326,12 +308,15 @@ func (s *Scheduler) addLoad(request *Request, sign int) {
 // GetPieceSize returns the most bytes for a background request: those that the disk transfers in the time of
 // one client request. A client waits for half a piece on average. The result is a multiple of 256 KiB.
 func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
+	if s.throttle.burst.isCongested() && !s.isIdle(now) {
+		return minPieceSize
+	}
 	if s.throttle.burst.mayBeSlow(now) && !s.isIdle(now) {
 		return min(max(int64(s.throttle.burst.limit.rate*minClientWait.Seconds()/minPieceSize), 1)*minPieceSize, MaxPieceSize)
 	}
 	// A capped disk transfers faster than its limit, and smaller pieces would only use up its IOPS.
 	// Its limit is measured with the same pieces.
-	if cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: kind, Size: minPieceSize, IOCount: 1}); cappedCost > 0 || s.throttle.getTimeSincePause(now) < maxInterval || s.IsInMemory {
+	if cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: kind, Size: minPieceSize, IOCount: 1}); cappedCost > 0 || s.throttle.getTimeSinceLongPause(now) < maxInterval || s.IsInMemory {
 		return MaxPieceSize
 	}
 	clientCost := idleBacklog
@@ -340,9 +325,10 @@ func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
 			clientCost = min(clientCost, s.models[clientKind].getCost(int64(history.meanSize)))
 		}
 	}
-	minSize := s.models[kind].getTransferSize(minClientWait)
-	if s.HasLog {
-		// A write then consists of twice as many consecutive device requests, each of which waits for another piece.
+	minSize := s.models[kind].getTransferSize(minClientWait - s.models[kind].getCost(0))
+	// With the log, a write consists of twice as many consecutive device requests, each of which waits for another piece.
+	// Many reads wait with their size already chosen, so a disk that slows down must still serve them.
+	if s.HasLog || kind == Read {
 		minSize = min(minSize, typicalBreakEvenSize)
 	}
 	size := min(max(s.models[kind].getTransferSize(clientCost), minSize), MaxPieceSize)
@@ -359,7 +345,7 @@ func (s *Scheduler) GetMaxReadGap() int64 {
 
 // WritePolicy says how the writers of a disk should use it.
 type WritePolicy struct {
-	// AllowsParallelWriters means that the disk neither seeks nor is at a limit, so that CPU time bounds a single background writer.
+	// AllowsParallelWriters means that the disk neither seeks nor pauses at a limit, so that CPU time bounds a single background writer.
 	AllowsParallelWriters bool
 	// PrefersOverwrites means that the disk seeks or limits its IOPS, so that an update of extents costs more than additional bytes.
 	PrefersOverwrites bool
@@ -378,7 +364,7 @@ func (s *Scheduler) GetWritePolicy(now time.Time) WritePolicy {
 	const piecesPerBatch, piecesPerExclusiveBatch = 8, 16
 	cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: DurableWrite, Size: minPieceSize, IOCount: 1})
 	policy := WritePolicy{
-		AllowsParallelWriters:  cappedCost == 0 && !s.hasSeeks(DurableWrite),
+		AllowsParallelWriters:  (cappedCost == 0 || s.throttle.burst.limit.isEnforced(now)) && !s.hasSeeks(DurableWrite),
 		PrefersOverwrites:      s.throttle.hasWriteIOPSLimit() || s.extendingModel.sampleCount > 0 && s.hasSeeks(DurableWrite),
 		DelaysSyncs:            s.hasSeeks(DurableWrite) && s.hasWriteCache,
 		PrefersRareSyncs:       s.extendingModel.sampleCount > 0 && s.hasSeeks(DurableWrite) && !s.HasLog,

@@ -19,6 +19,9 @@ type simulation struct {
 	wakeupTime    time.Time
 	latencies     latencies
 	finishedBytes [ClassCount]int64
+	// hostStops delays all events, and each of coreStops those completions that its core handles.
+	hostStops *stopProcess
+	coreStops []*stopProcess
 }
 
 type event struct {
@@ -46,7 +49,9 @@ func (s *simulation) runFor(duration time.Duration) {
 			s.schedule(s.wakeupTime, func() {})
 		}
 		next := s.events[0]
-		s.now, s.events = next.time, s.events[1:]
+		if s.events = s.events[1:]; next.time.After(s.now) {
+			s.now = s.hostStops.getResumeTime(next.time)
+		}
 		next.run()
 	}
 }
@@ -67,7 +72,10 @@ func listAccesses(class Class, kind Kind, offset, size int64) (accesses []diskte
 
 // serveAccesses runs accesses consecutively, without the scheduler.
 func (s *simulation) serveAccesses(accesses []disktest.Access, onFinish func()) {
-	if len(accesses) == 0 {
+	if len(accesses) == 0 && s.coreStops != nil {
+		s.schedule(s.coreStops[s.random.IntN(len(s.coreStops))].getResumeTime(s.now), onFinish)
+		return
+	} else if len(accesses) == 0 {
 		onFinish()
 		return
 	}

@@ -10,6 +10,8 @@ const (
 	// minPause is the shortest time without a completion that can count as a pause.
 	// A saturated disk pauses at least once per maxInterval.
 	minPause, maxInterval = 25 * time.Millisecond, 250 * time.Millisecond
+	// A limiter pauses a disk that is over twice as fast for most of burstDuration. Most stops of a host are shorter.
+	minLongPause = 55 * time.Millisecond
 	// Two intervals match if their durations and their work differ by less than these fractions.
 	durationTolerance, workTolerance = 0.15, 0.25
 )
@@ -48,7 +50,9 @@ func (r *Request) getAmounts() amounts { return amounts{float64(r.IOCount), floa
 type throttle struct {
 	directions [directionCount]directionState
 	pauseCount int64
-	burst      burstMeter
+	// longPauseTime is the end of the latest pause of over minLongPause.
+	longPauseTime time.Time
+	burst         burstMeter
 }
 
 // directionState holds what the pauses of one direction have shown.
@@ -146,8 +150,8 @@ func (t *throttle) hasWriteIOPSLimit() bool {
 	return writes.limits[unitIO].rate > 0 || writes.declaredLimits[unitIO].rate > 0 || readLimit.isShared && readLimit.rate > 0
 }
 
-func (t *throttle) getTimeSincePause(now time.Time) time.Duration {
-	return min(now.Sub(t.directions[directionRead].lastPauseTime), now.Sub(t.directions[directionWrite].lastPauseTime))
+func (t *throttle) getTimeSinceLongPause(now time.Time) time.Duration {
+	return now.Sub(t.longPauseTime)
 }
 
 func (t *throttle) recordStart(now time.Time, request *Request) {
@@ -171,7 +175,9 @@ func (t *throttle) recordFinish(now time.Time, request *Request, expectedTime ti
 	if pause := now.Sub(own.progressTime); pause > max(minPause, expectedTime) {
 		own.current.isShared = own.overtakeTime.IsZero() || now.Sub(own.overtakeTime) < minPause/2
 		own.recordPause(now, pause)
-		t.pauseCount++
+		if t.pauseCount++; pause > minLongPause {
+			t.longPauseTime = now
+		}
 	}
 	own.evidence.recordWork(now, request.getAmounts())
 	own.runningCount--
@@ -194,10 +200,13 @@ func (d *directionState) recordPause(now time.Time, pause time.Duration) {
 	for unit := range d.limits {
 		if limit := &d.limits[unit]; limit.isEnforced(now) {
 			isLimited = true
-			limit.recordPause(now)
+			// Noise is no evidence against a limit that was measured between longer pauses.
+			if !d.evidence.resemblesNoise(pause) || d.evidence.resemblesNoise(limit.pause) {
+				limit.recordPause(now)
+			}
 		}
 	}
-	d.evidence.recordPause(now, now.Sub(d.lastPauseTime), isLimited)
+	d.evidence.recordPause(now, pause, now.Sub(d.lastPauseTime), isLimited)
 	first, second := d.previous, d.current
 	second.duration = now.Sub(d.lastPauseTime)
 	// A pause of a whole period overfills the bucket, which loses the tokens that were left: on average those of half a piece.
@@ -207,7 +216,8 @@ func (d *directionState) recordPause(now time.Time, pause time.Duration) {
 	d.previous, d.current, d.lastPauseTime = interval{}, interval{}, now
 	// A pause after small pieces leaves tokens for bytes, which larger pieces then use in addition to the rate.
 	hasSmallPieces := second.background[unitByte] < MaxPieceSize/2*second.background[unitIO]
-	isSaturated := second.duration <= min(maxInterval, pause*(burstDuration/minPause)) && (hasSmallPieces || !d.hadSmallPieces)
+	// A disk that is slow for every request is measured by burstMeter.
+	isSaturated := isClose(pause, second.duration) && second.all[unitIO] > 2 && (hasSmallPieces || !d.hadSmallPieces)
 	d.hadSmallPieces = hasSmallPieces
 	if d.series.add(second); isSaturated && !d.enforceLimit(now, first, second) {
 		d.previous = second
@@ -238,7 +248,7 @@ func (d *directionState) enforceLimit(now time.Time, first, second interval) boo
 		return false
 	}
 	d.limits[unit] = rateLimit{
-		rate:        d.series.getWork(unit, isShared) / d.series.duration.Seconds(),
+		rate: d.series.getWork(unit, isShared) / d.series.duration.Seconds(), pause: d.evidence.lastPause,
 		holdEndTime: now.Add(hold), isShared: isShared, restrictsBackground: hasBackground, refillTime: now.Add(pauseDeficit),
 	}
 	return true
