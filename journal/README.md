@@ -73,6 +73,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [space-reclamation](space-reclamation.md), [segment-compaction](segment-compaction.md) | hole punching or recycled segments; audits and compaction |
 | | [parallel-background-writers](parallel-background-writers.md) | repair at 7 GB/s on tmpfs; zeros only where they save requests |
 | | [hard-disks](hard-disks.md), [burst-disks](burst-disks.md) | twelve slow disks; a disk that slows down without pausing |
+| | [disk-scheduler-on-noisy-hosts](disk-scheduler-on-noisy-hosts.md) | stalls and slow windows that were taken for a limit |
 | | [body-hash](body-hash.md) | the BLAKE3 implementation |
 | | [sealed-blocks](sealed-blocks.md) | the body format, encrypting once, and windows for downloads |
 | | [erasure-of-deleted-names](erasure-of-deleted-names.md) | erasing a deleted version's name and keys |
