@@ -61,6 +61,7 @@ func (r *Result) writePhases(text *bytes.Buffer) error {
 	} else {
 		addRow("rebuild", put.fault, get.fault)
 		addRow("  its first second", put.firstSecond, get.firstSecond)
+		addRow("  from its third second", put.afterDetection, get.afterDetection)
 		addRow("refill", put.refill, get.refill)
 	}
 	addRow("slowest 5 s", put.slowest, get.slowest)
