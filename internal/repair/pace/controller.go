@@ -62,9 +62,6 @@ type controller struct {
 	limitBytesPerSecond float64
 	// clientIdleDuration is the time of background work since the latest client operation.
 	clientIdleDuration time.Duration
-	// trial tests a violation of violated that occurred at trialBytesPerSecond, before it counts as an overload.
-	trial               trial
-	trialBytesPerSecond float64
 }
 
 func (c *controller) isActive(now time.Time) bool {
@@ -132,21 +129,10 @@ func (c *controller) addLatency(now time.Time, operation Operation, latency time
 	if operation == c.violated {
 		c.timelyCount++
 	}
-	deliveredRate, decrease := min(c.getDeliveredRate(now), c.bytesPerSecond), nextDecrease
-	switch {
-	case c.trial.isRunning(now):
-		if operation != c.violated || !c.trial.addSample(now.Add(-latency), latency, m.getLimits()) {
-			return false
-		}
-		c.trial, deliveredRate = trial{}, c.trialBytesPerSecond
-	case !m.addDebt(latency):
-		return false
-	case !c.isOverloaded:
-		if c.trial.mayStart(now) {
-			c.trial, c.violated, c.trialBytesPerSecond = trial{startTime: now}, operation, deliveredRate
-		}
+	if !m.addDebt(latency) {
 		return false
 	}
+	deliveredRate, decrease := min(c.getDeliveredRate(now), c.bytesPerSecond), nextDecrease
 	if !c.isOverloaded {
 		c.overloadCount, c.overloadAge = min(c.overloadCount+1, len(doublingTimes)-1), 0
 		c.limitBytesPerSecond, decrease = deliveredRate, firstDecrease

@@ -123,23 +123,14 @@ func (m *meter) addUsualWindow(result quantiles) {
 	}
 }
 
-// getLimits returns the latency from which a sample is late, for each quantile.
-func (m *meter) getLimits() (limits quantiles) {
-	for index, bound := range bounds {
-		limits[index] = time.Duration(toleratedSlowdown*float64(m.usual[index])) + bound.slack
-	}
-	return limits
-}
-
 // addDebt takes a sample beside background work, and reports whether a quantile is now shown to exceed its limit.
 func (m *meter) addDebt(latency time.Duration) (isViolated bool) {
 	if len(m.usualWindows) == 0 {
 		return false
 	}
-	limits := m.getLimits()
 	for index, bound := range bounds {
 		debt := m.debts[index] - bound.lateShare
-		if latency > limits[index] {
+		if latency > time.Duration(toleratedSlowdown*float64(m.usual[index]))+bound.slack {
 			debt++
 		}
 		m.debts[index] = max(debt, 0)

@@ -217,7 +217,7 @@ func (p *Pacer) waitForTurn(ctx context.Context, q *queue, getRate func(now time
 	for ; ctx.Err() == nil; now = p.advance() {
 		delay := deadline.Sub(now)
 		if q.waiters[0] == w {
-			delay = min(delay, max(time.Duration(q.debtBytes/getRate(now)*float64(time.Second)), p.controller.trial.getPause(now)), maxSleep)
+			delay = min(delay, time.Duration(q.debtBytes/getRate(now)*float64(time.Second)), maxSleep)
 		}
 		if delay <= 0 {
 			// Work that starts at its deadline leaves no lasting debt.
