@@ -15,3 +15,5 @@ So nothing protected the clients of a source (P4) while an upgrade was held, and
 **Cost.** One more pass over the index rows of each fetch, before version 5 only. A small backlog gets a higher floor than at version 5.
 
 **Test.** `repair.TestFetchBelowVersion5WaitsForThePacerOfItsSourceDownToTheFloor`. The latency of a real rebuild at a held version was not measured.
+
+Backfill [no longer waits for the pacer](one-controller.md) at any version, so this fix and its test are removed.

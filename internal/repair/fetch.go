@@ -16,7 +16,6 @@ import (
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
-	"github.com/kavrel/kavrel/internal/repair/pace"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
@@ -73,7 +72,6 @@ func getMemoryBytes(row inventory.Body) int64 { return int64(buffer.AlignUp(int(
 func (b *batch) addChunk(row inventory.Body) {
 	b.chunks = append(b.chunks, row)
 	b.job.MemoryBytes += getMemoryBytes(row)
-	b.job.ByteCount += int64(row.Size)
 }
 
 // fetchResult is the answer of one source.
@@ -146,7 +144,7 @@ func (b *batch) fetchAndStage(ctx context.Context, onStart func()) {
 			if len(b.chunks) == 0 {
 				cancelFetches()
 			}
-			b.storeError = b.stageBodies(ctx, bodies, result.fetch.DueTime)
+			b.storeError = b.stageBodies(ctx, bodies)
 			result.release()
 		}
 	}
@@ -200,8 +198,8 @@ func (b *batch) acceptResult(result fetchResult) (bodies []chunkstore.Body) {
 
 func compareRowID(row inventory.Body, id chunk.ID) int { return row.ID.Compare(id) }
 
-// stageBodies holds the job's memory while it waits for its turn, which delays further fetches.
-func (b *batch) stageBodies(ctx context.Context, bodies []chunkstore.Body, dueTime time.Time) error {
+// stageBodies holds the job's memory while it waits for the disk, which delays further fetches.
+func (b *batch) stageBodies(ctx context.Context, bodies []chunkstore.Body) error {
 	if len(bodies) == 0 {
 		return nil
 	}
@@ -210,14 +208,11 @@ func (b *batch) stageBodies(ctx context.Context, bodies []chunkstore.Body, dueTi
 	for index, body := range bodies {
 		write.ids[index], write.byteCount = body.Reference.ID, write.byteCount+int64(body.Reference.Size)
 	}
-	work := pace.Work{Class: getDiskClass(b.job.Priority), ByteCount: write.byteCount, BodyCount: int64(len(bodies)), MaxDelay: time.Until(dueTime)}
+	s.Pacer.RecordBackfill(write.byteCount, int64(len(bodies)))
 	stopwatch := async.StartStopwatch()
-	err := s.Pacer.Run(ctx, work, func() (err error) {
-		stopwatch.EndLap(s.metrics.paceSeconds)
-		defer stopwatch.EndLap(s.metrics.writeSeconds)
-		write.waitForSync, err = s.store.Bodies.Stage(ctx, work.Class, bodies...)
-		return err
-	})
+	defer stopwatch.EndLap(s.metrics.writeSeconds)
+	var err error
+	write.waitForSync, err = s.store.Bodies.Stage(ctx, getDiskClass(b.job.Priority), bodies...)
 	if err != nil {
 		return fmt.Errorf("store fetched bodies: %w", err)
 	}
@@ -247,10 +242,7 @@ func (b *batch) shouldAbortPass() bool {
 func (s *Service) fetchBodies(ctx context.Context, fetch schedule.Fetch, target inventory.Inventory, chunks []inventory.Body) fetchResult {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	request := &fetchRequest{
-		Shard: target.Group, IDs: inventory.ListIDs(chunks), Priority: fetch.Job.Priority, Pace: fetch.Pace,
-		ByteCount: inventory.SumSizes(chunks), MaxDelay: time.Until(fetch.DueTime),
-	}
+	request := &fetchRequest{Shard: target.Group, IDs: inventory.ListIDs(chunks), Priority: fetch.Job.Priority, Pace: fetch.Pace}
 	request.IsCiphertext = !slices.ContainsFunc(chunks, func(row inventory.Body) bool { return !row.IsCiphertext })
 	stopwatch := async.StartStopwatch()
 	response, bodies, err := fetchMethod.CallWithBodies(ctx, s.config.Endpoint, fetch.Source, request)

@@ -9,7 +9,7 @@ type metrics struct {
 	fetchedBodies, fetchedBytes, oneCopyBodies, rejectedBodies, lostBodies prometheus.Counter
 	probeDuration                                                          prometheus.Histogram
 	// These divide the time of batches. A source's readSeconds are part of its receiver's fetchSeconds.
-	queueSeconds, fetchSeconds, readSeconds, hashSeconds, paceSeconds, writeSeconds, syncSeconds prometheus.Counter
+	queueSeconds, fetchSeconds, readSeconds, hashSeconds, writeSeconds, syncSeconds prometheus.Counter
 }
 
 func newMetrics(s *Service) *metrics {
@@ -28,7 +28,7 @@ func newMetrics(s *Service) *metrics {
 	getStage := stageSeconds.WithLabelValues
 	return &metrics{
 		queueSeconds: getStage("queue"), fetchSeconds: getStage("fetch"), readSeconds: getStage("read"), hashSeconds: getStage("hash"),
-		paceSeconds: getStage("pace"), writeSeconds: getStage("write"), syncSeconds: getStage("sync"),
+		writeSeconds: getStage("write"), syncSeconds: getStage("sync"),
 		probeDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kavrel_repair_probe_duration_seconds", Help: "Round trips to the sources of running fetches, which set their pace.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 12),

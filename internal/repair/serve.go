@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
@@ -15,7 +14,6 @@ import (
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair/holders"
-	"github.com/kavrel/kavrel/internal/repair/pace"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
@@ -40,9 +38,6 @@ type fetchRequest struct {
 	Pace     schedule.Pace     `cbor:"5,keyasint"`
 	// IsCiphertext means that every body is sealed, so that the link need not encrypt them.
 	IsCiphertext bool `cbor:"6,keyasint,omitempty"`
-	// ByteCount and MaxDelay are those of the source's pace.Work.
-	ByteCount int64         `cbor:"190,keyasint,omitempty" since:"5"`
-	MaxDelay  time.Duration `cbor:"191,keyasint,omitempty" since:"5"`
 }
 
 // fetchResponse comes with one body per requested ID, which is empty if the source lacks it or cannot read it.
@@ -109,40 +104,13 @@ func (s *Service) handleFetch(ctx context.Context, receiver cluster.NodeID, requ
 		return nil, nil, fmt.Errorf("fetch of %d bodies exceeds the limit of %d", len(request.IDs), maxBatchBodyCount)
 	}
 	s.applyPace(receiver, request.Pace)
-	var response *fetchResponse
-	var bodies []*buffer.Buffer
 	stopwatch := async.StartStopwatch()
-	err := s.Pacer.Run(ctx, s.describeFetchWork(request), func() (err error) {
-		stopwatch.EndLap(s.metrics.paceSeconds)
-		defer stopwatch.EndLap(s.metrics.readSeconds)
-		response, bodies, err = s.readForFetch(ctx, request)
-		return err
-	})
+	defer stopwatch.EndLap(s.metrics.readSeconds)
+	response, bodies, err := s.readForFetch(ctx, request)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: the body disks did not answer within %s: %w", transport.ErrOverloaded, sourceReadTimeout, err)
 	}
 	return response, bodies, nil
-}
-
-// describeFetchWork derives what a request below cluster.Version5 omits, so that this node's clients can delay it too.
-func (s *Service) describeFetchWork(request *fetchRequest) pace.Work {
-	work := pace.Work{Class: getDiskClass(request.Priority), ByteCount: request.ByteCount, BodyCount: int64(len(request.IDs)), MaxDelay: request.MaxDelay}
-	if work.ByteCount > 0 || request.Priority == schedule.PriorityReader {
-		return work
-	}
-	// readForFetch reports any error of the index.
-	bodies := s.store.Bodies.OpenCursor(s.config.Metadata, chunkstore.GetShardSpace(request.Shard), chunk.ID{})
-	defer bodies.Close()
-	for _, id := range slices.SortedFunc(slices.Values(request.IDs), chunk.ID.Compare) {
-		if bodies.AdvanceTo(id) {
-			entry, _ := chunkstore.ParseIndexValue(bodies.GetValue())
-			work.ByteCount += int64(entry.Size)
-		}
-	}
-	s.uploadMutex.Lock()
-	defer s.uploadMutex.Unlock()
-	work.MaxDelay = s.uploads.AssignMaxDelay(time.Now(), work.ByteCount)
-	return work
 }
 
 // readForFetch returns even if a disk hangs, so that the source continues to serve from its other disks.
@@ -164,8 +132,11 @@ func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) (*fet
 		buffer.ReleaseAll(bodies)
 		return nil, nil, err
 	}
-	response := &fetchResponse{}
+	response, byteCount := &fetchResponse{}, int64(0)
 	for index, err := range errs {
+		if err == nil {
+			byteCount += int64(bodies[index].Len())
+		}
 		if errors.Is(err, chunk.ErrMissing) && chunkstore.IsAbsentOrCorrupt(err) {
 			// The next fetch gets a copy that this has linked.
 			err = cmp.Or(s.store.GetShard(request.Shard).VerifyAncestorCopies(ctx, request.IDs[index]), err)
@@ -176,5 +147,6 @@ func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) (*fet
 			response.UnreadableIDs, response.ReadError = append(response.UnreadableIDs, request.IDs[index]), err.Error()
 		}
 	}
+	s.Pacer.RecordBackfill(byteCount, int64(len(bodies)))
 	return response, bodies, nil
 }

@@ -62,7 +62,7 @@ type Config struct {
 // Service runs backfill and the reference scan for the replicas of one node.
 type Service struct {
 	*load.Monitor
-	// Pacer spaces all background work of the node.
+	// Pacer spaces the background work of the node, except backfill.
 	Pacer     *pace.Pacer
 	Deleter   *deletion.Deleter
 	Inspector *inspection.Inspector
@@ -183,7 +183,7 @@ func (s *Service) GetSettledIndex(shard cluster.GroupID) (uint64, bool) {
 func (s *Service) GetStatus() Status {
 	progress := s.dispatcher.getProgress()
 	status := Status{
-		BytesPerSecond: progress.BytesPerSecond, BodiesPerSecond: progress.BodiesPerSecond, IsThrottled: progress.IsThrottled || s.Pacer.IsThrottled(),
+		BytesPerSecond: progress.BytesPerSecond, BodiesPerSecond: progress.BodiesPerSecond, IsThrottled: progress.IsThrottled,
 		MeasuredBytesPerSecond: progress.MeasuredBytesPerSecond, UploadLimitBytesPerSecond: s.getUploadLimit(), SampleDuration: progress.SampleDuration,
 	}
 	status.LastScrubUnixMilli, status.ScrubPassDuration = s.scrubber.GetProgress()

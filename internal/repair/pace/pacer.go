@@ -1,4 +1,4 @@
-// Package pace keeps a node's background work within the latency bound of its clients (P4).
+// Package pace keeps a node's background work other than backfill within the latency bound of its clients (P4).
 //
 // A node has one Pacer. It times the client operations of that node only, and delays the work of that node only.
 // So a busy node slows its own share of a transfer, and the latency tails of many nodes do not add up.
@@ -143,6 +143,14 @@ func (p *Pacer) RecordLatency(operation Operation, latency time.Duration) {
 		}
 		p.decreases.WithLabelValues(operationNames[operation]).Inc()
 	}
+}
+
+// RecordBackfill counts bodies that the node has read or written for backfill, so that their delays do not become usual.
+// Backfill never waits here. The schedulers of its links and disks bound the queues that it builds, which noise does not affect.
+func (p *Pacer) RecordBackfill(byteCount, bodyCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.controller.totalCostBytes += Work{ByteCount: byteCount, BodyCount: bodyCount}.getCostBytes()
 }
 
 // IsThrottled reports whether work has recently waited in Run.

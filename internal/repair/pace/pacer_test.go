@@ -141,6 +141,20 @@ func TestUsualLatencyFallsWhenABurstEndsDuringARebuildAndIgnoresOneStall(t *test
 	require.InEpsilon(t, time.Millisecond, m.usual[quantileP99], 0.1, "one stall became usual")
 }
 
+func TestLatencyBesideBackfillDoesNotBecomeUsual(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New(nil)
+		for _, backfillBytes := range []int64{0, mebibyte} {
+			for range 5000 {
+				time.Sleep(time.Millisecond)
+				p.RecordBackfill(backfillBytes, 0)
+				p.RecordLatency(Commit, time.Millisecond+time.Duration(backfillBytes))
+			}
+		}
+		require.InEpsilon(t, time.Millisecond, p.controller.meters[Commit].usual[quantileP50], 0.1)
+	})
+}
+
 func TestRateDoesNotGrowWhileTheProcessIsStopped(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	c := controller{bytesPerSecond: 100 * mebibyte, overloadCount: len(doublingTimes) - 1, runningCount: 1, updateTime: now}

@@ -169,7 +169,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 		if batchCount--; batchCount < 0 {
 			return
 		}
-		job := &Job{Priority: priority, MemoryBytes: batchBytes, ByteCount: batchBytes}
+		job := &Job{Priority: priority, MemoryBytes: batchBytes}
 		for _, source := range sources {
 			job.Sources = append(job.Sources, source.id)
 		}

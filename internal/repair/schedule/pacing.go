@@ -17,6 +17,9 @@ import (
 const (
 	// toleratedSlowdown is the factor by which repair may lengthen the usual round trip.
 	toleratedSlowdown = 1.4
+	// Repair may also add half of the network's own round trip, which every request takes at least once besides its queues.
+	// One of over maxNetworkRoundTrip may consist of those queues.
+	maxNetworkRoundTrip = 4 * time.Millisecond
 	// guaranteedBytes is the part of a node's windows that does not yield: about one small client body.
 	// It also makes the links that share a bottleneck converge to their shares, as in FAST TCP.
 	guaranteedBytes = 64 << 10
@@ -93,6 +96,12 @@ func updateGeometricMean(mean, sample time.Duration, weight float64) time.Durati
 // getUsualRoundTrip returns the round trip without repair.
 func (p *pacing) getUsualRoundTrip() time.Duration { return max(p.ambientRoundTrip, p.minRoundTrip) }
 
+// getToleratedRoundTrip returns the round trip up to which the window grows. It requires a response.
+// Every probe may have waited behind the bodies of other receivers, but the source's ambient round trip predates those.
+func (p *pacing) getToleratedRoundTrip() float64 {
+	return toleratedSlowdown*float64(p.getUsualRoundTrip()) + float64(min(p.minRoundTrip, p.response.AmbientRoundTrip, maxNetworkRoundTrip))/2
+}
+
 func getProbeInterval(linkCount int) time.Duration {
 	return max(minProbeInterval, time.Duration(linkCount)*time.Second/maxProbesPerSecond)
 }
@@ -126,7 +135,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 		return
 	}
 	// An unused window does not grow, because nothing has shown that the path would take it.
-	step := 1/p.windowScale + math.Log(toleratedSlowdown*float64(p.getUsualRoundTrip())/float64(roundTrip))
+	step := 1/p.windowScale + math.Log(p.getToleratedRoundTrip()/float64(roundTrip))
 	if step < 0 || response.HasWaited {
 		p.windowScale = max(p.windowScale*math.Exp(probeWeight*step), 1)
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestReaderStartsAtOnceDespiteFullMemory(t *testing.T) {
 	newJob := func(priority Priority) *Job {
-		return &Job{Priority: priority, MemoryBytes: batchBytes, ByteCount: batchBytes, Sources: []cluster.NodeID{1}}
+		return &Job{Priority: priority, MemoryBytes: batchBytes, Sources: []cluster.NodeID{1}}
 	}
 	now, scheduler, conditions := time.Unix(1e9, 0), New(batchBytes), Conditions{BacklogBytes: 64 << 30}
 	for range 4 {
@@ -24,7 +24,6 @@ func TestReaderStartsAtOnceDespiteFullMemory(t *testing.T) {
 		fetches := scheduler.Advance(now, conditions).Fetches
 		require.Len(t, fetches, 1)
 		require.Same(t, job, fetches[0].Job)
-		require.Equal(t, now, fetches[0].DueTime)
 		scheduler.Finish(now, job, 1, batchBytes)
 	}
 	require.EqualValues(t, batchBytes, scheduler.usedMemoryBytes)

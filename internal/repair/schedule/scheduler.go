@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/repair/pace"
 )
 
 const (
@@ -21,8 +20,6 @@ const (
 	// maxFloorBytesPerSecond bounds that floor, which overrides client latency. It heals the backlog that P5 is
 	// stated for, 300,000 bodies of 160 KiB on average, within healDeadline.
 	maxFloorBytesPerSecond = 100 << 20
-	// dueFloorFactor makes the due times add under five minutes to a replace-after of five.
-	dueFloorFactor = 2
 )
 
 // Priority orders jobs by risk. A lower value is served first.
@@ -44,14 +41,11 @@ type Job struct {
 	Priority Priority
 	// MemoryBytes is reserved from the job's first fetch until Finish.
 	MemoryBytes int64
-	// ByteCount is the size of the bodies.
-	ByteCount int64
 	// Sources are expected to have the bodies. Fallbacks are asked in order once every source has been.
 	Sources, Fallbacks []cluster.NodeID
 
 	hasMemory, isSupplied bool
 	attempts              []attempt
-	dueTime               time.Time
 }
 
 // attempt is a fetch in flight.
@@ -67,8 +61,6 @@ type Fetch struct {
 	Job    *Job
 	Source cluster.NodeID
 	Pace   Pace
-	// DueTime ends the job's wait for the pace.Pacer of either node.
-	DueTime time.Time
 }
 
 // Probe sends Pace to Source, beside the fetches. The caller answers it with EndProbe.
@@ -106,8 +98,6 @@ type Scheduler struct {
 	// clockOffset is the lead of the calibration clock over the wall clock.
 	clockOffset time.Duration
 	meter       meter
-	// dueTime is that of the latest job.
-	dueTime time.Time
 }
 
 // New returns a scheduler whose jobs hold at most memoryBytes, unless a single job is larger.
@@ -119,7 +109,7 @@ func New(memoryBytes int64) *Scheduler {
 // Submit queues a job, which has at least one source or fallback.
 func (s *Scheduler) Submit(now time.Time, job *Job) {
 	if job.Priority != PriorityReader && s.meter.beginJob(now) {
-		s.peakBacklogBytes, s.dueTime = 0, now.Add(pace.MaxDelay)
+		s.peakBacklogBytes = 0
 	}
 	index := len(s.jobs)
 	for index > 0 && s.jobs[index-1].Priority > job.Priority {
@@ -275,7 +265,7 @@ func (s *Scheduler) startFetch(now time.Time, job *Job, l *link) Fetch {
 		job.Fallbacks = job.Fallbacks[1:]
 	}
 	if !job.hasMemory {
-		job.hasMemory, job.dueTime = true, s.assignDueTime(now, job)
+		job.hasMemory = true
 		s.usedMemoryBytes += job.MemoryBytes
 	}
 	if !slices.Contains(s.activeLinks, l) {
@@ -284,18 +274,7 @@ func (s *Scheduler) startFetch(now time.Time, job *Job, l *link) Fetch {
 	l.addFetches(job.Priority, 1)
 	l.lastProgressTime = now
 	job.attempts = append(job.attempts, attempt{l, now, l.fetchCount})
-	return Fetch{Job: job, Source: l.source, DueTime: job.dueTime}
-}
-
-// assignDueTime spaces the jobs at the floor. A rebuild can be pace.MaxDelay ahead of it, and begins so.
-// For that long it may run below the floor, which lets the nodes measure their clients' latency without it.
-func (s *Scheduler) assignDueTime(now time.Time, job *Job) time.Time {
-	if job.Priority == PriorityReader {
-		return now
-	}
-	seconds := max(s.dueTime.Sub(now), 0).Seconds() + float64(job.ByteCount)/max(dueFloorFactor*s.getFloor(), 1)
-	s.dueTime = now.Add(time.Duration(min(seconds, pace.MaxDelay.Seconds()) * float64(time.Second)))
-	return s.dueTime
+	return Fetch{Job: job, Source: l.source}
 }
 
 func (s *Scheduler) getLink(source cluster.NodeID) *link {

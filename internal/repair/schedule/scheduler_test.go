@@ -124,6 +124,45 @@ func TestRepairGetsAShareOfASaturatedCoreWithinTwiceTheClientLatency(t *testing.
 	}
 }
 
+func TestWindowsUseTheRoundTripOfTheNetworkWithinTwiceTheClientLatency(t *testing.T) {
+	const clientShare = 0.25
+	for _, roundTrip := range []time.Duration{200 * time.Microsecond, time.Millisecond, 2 * time.Millisecond, 8 * time.Millisecond} {
+		// Without closed-loop clients the receiver's link is the limit, and otherwise its core.
+		for _, clientCount := range []int{0, 2, 8, 64} {
+			t.Run(fmt.Sprint(roundTrip, "/", clientCount), func(t *testing.T) {
+				m, peer := newModel(), hardware{delay: roundTrip / 4}
+				contended := hardware{delay: peer.delay, hasNoFloor: true, coreBytesPerSecond: 400e6}
+				if clientCount == 0 {
+					contended.linkBytesPerSecond, contended.coreBytesPerSecond = gigabit, 0
+				}
+				receiver, sources := m.addHost(contended), m.addHosts(2, peer)
+				if clientCount == 0 {
+					receiver.startClients(clientShare)
+				}
+				for range clientCount {
+					receiver.startClosedLoopClient()
+				}
+				for _, source := range sources {
+					source.ambient.AddRoundTrip(roundTrip)
+				}
+				m.run(30 * time.Second)
+				idleLatencies := receiver.takePercentiles()
+				receiver.loseNode(10000, sources)
+				m.run(20 * time.Second)
+				receiver.takePercentiles()
+				rate, latencies := receiver.measureRate(20*time.Second), receiver.takePercentiles()
+				t.Logf("%.0f MB/s; p50 and p99 from %v to %v", rate/1e6, idleLatencies, latencies)
+				// The model's clients omit the round trip that a real request takes at least once.
+				assert.Less(t, latencies[0]+roundTrip, 2*(idleLatencies[0]+roundTrip))
+				assert.Less(t, latencies[1]+roundTrip, 2*(idleLatencies[1]+roundTrip))
+				if clientCount == 0 && roundTrip >= time.Millisecond {
+					assert.Greater(t, rate/(gigabit*(1-clientShare)), 0.95)
+				}
+			})
+		}
+	}
+}
+
 func TestQueueDoesNotBecomePartOfTheBaseline(t *testing.T) {
 	m := newModel()
 	receiver, sources := m.addReceiverWithoutFloor(), m.addHosts(2, hardware{jitter: 4 * time.Millisecond})

@@ -7,14 +7,9 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
-// maxAssignedDelay bounds the result of AssignMaxDelay, which the receiver does not expect.
-const maxAssignedDelay = time.Second
-
 // UploadAllocator divides a source's upload among its receivers. The zero value is ready.
 type UploadAllocator struct {
 	claims []claim
-	// dueTime is that of the latest call of AssignMaxDelay.
-	dueTime time.Time
 }
 
 type claim struct {
@@ -42,12 +37,4 @@ func (a *UploadAllocator) Allocate(now time.Time, receiver cluster.NodeID, pace 
 		return pace.BytesPerSecond, share
 	}
 	return min(pace.BytesPerSecond, int64(share*float64(limitBytesPerSecond))+1), share
-}
-
-// AssignMaxDelay returns the longest wait of a fetch of byteCount whose receiver has sent no Fetch.DueTime.
-// It spaces all such fetches at the highest floor of a receiver.
-func (a *UploadAllocator) AssignMaxDelay(now time.Time, byteCount int64) time.Duration {
-	delay := min(max(a.dueTime.Sub(now), 0)+time.Duration(byteCount)*time.Second/maxFloorBytesPerSecond, maxAssignedDelay)
-	a.dueTime = now.Add(delay)
-	return delay
 }
