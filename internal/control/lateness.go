@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -10,15 +12,29 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/control/placement"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
 const (
-	// delayProbeCount probes in a row show a node that runs for only part of the time, which one often misses.
-	delayProbeCount = 3
-	// A node is late if its probes take over lateFactor times the median plus lateSlack.
+	// Each node gets from minProbeCount to maxProbeCount probes in a row. A few often miss that a node runs for only part of the time.
+	minProbeCount, maxProbeCount = 2, 16
+	// The probes last for probeTimePerNode times the node count, up to maxProbeTime. A small cluster has little choice, and waits least.
+	probeTimePerNode = 500 * time.Microsecond
+	maxProbeTime     = 50 * time.Millisecond
+	// A node is late if its mean delay exceeds lateFactor times the median plus delaySlack.
 	lateFactor = 2
-	lateSlack  = 2 * time.Millisecond
+	delaySlack = time.Millisecond
 )
+
+// nodeMeasurements is the result of probing the storage nodes.
+type nodeMeasurements struct {
+	// lateNodes and relativeDelays are those of placement.Options.
+	lateNodes      map[cluster.NodeID]bool
+	relativeDelays map[cluster.NodeID]float64
+	// usages lacks the reports of the nodes that answered last.
+	usages map[cluster.NodeID]*placement.Usage
+}
 
 // planAroundLateNodes returns the moves of plan. It measures the nodes only if that has chosen the target of a rebuild,
 // which it does not do again while a recent measurement prevents the move.
@@ -32,55 +48,113 @@ func (r *reconciler) planAroundLateNodes(
 	if !slices.ContainsFunc(moves, func(move placement.Move) bool { return move.Reason == cluster.MoveRebuild }) {
 		return moves
 	}
-	r.lateNodes, r.latenessTime = r.findLateNodes(ctx, m), time.Now()
-	r.addThrottledSources(ctx, m, moves)
-	options.LateNodes = r.lateNodes
+	measured := r.measureNodes(ctx, m)
+	measured.addThrottledSources(m, moves)
+	r.lateNodes, r.latenessTime = measured.lateNodes, time.Now()
+	options.LateNodes, options.RelativeDelays = measured.lateNodes, measured.relativeDelays
+	if options.Usages == nil {
+		options.Usages = r.addRecentUsages(measured.usages)
+	}
 	return plan(m, options)
 }
 
+// addRecentUsages completes usages from the last round of all nodes, which is recent while any node is short of space.
+func (r *reconciler) addRecentUsages(usages map[cluster.NodeID]*placement.Usage) map[cluster.NodeID]*placement.Usage {
+	if len(r.usages) == 0 || time.Since(r.usageTime) > 2*(usageCheckInterval+r.getUsageInterval()) {
+		return usages
+	}
+	merged := maps.Clone(r.usages)
+	maps.Copy(merged, usages)
+	return merged
+}
+
 // addThrottledSources counts a source as late while its pacer limits a running rebuild that moves would give another target.
-func (r *reconciler) addThrottledSources(ctx context.Context, m *cluster.Map, moves []placement.Move) {
-	var sources []cluster.NodeID
+func (n nodeMeasurements) addThrottledSources(m *cluster.Map, moves []placement.Move) {
 	for _, move := range moves {
 		if current := m.GetPlacement(move.Group); current.Reason == cluster.MoveRebuild {
-			sources = append(sources, current.SourceNodes...)
+			for _, id := range current.SourceNodes {
+				if usage := n.usages[id]; usage != nil && usage.IsThrottled {
+					n.lateNodes[id] = true
+				}
+			}
 		}
-	}
-	slices.Sort(sources)
-	sources = slices.DeleteFunc(slices.Compact(sources), func(id cluster.NodeID) bool { return r.lateNodes[id] || m.IsGone(id) || m.Nodes[id].IsDown })
-	for id, usage := range r.fetchUsagesOf(ctx, sources, minRoundInterval) {
-		r.lateNodes[id] = usage.IsThrottled
 	}
 }
 
-// findLateNodes probes the other storage nodes. It returns as soon as those that have not answered are late.
-func (n *localNode) findLateNodes(ctx context.Context, m *cluster.Map) map[cluster.NodeID]bool {
-	nodes := listNodes(m, func(node *cluster.Node) bool { return isStorageNodeUp(node) && node.ID != n.self.ID })
+// nodeProbes is what one node has answered until the end of a measurement.
+type nodeProbes struct {
+	usage *placement.Usage
+	// totalDelay is the sum over answerCount probes and the one that was still running.
+	totalDelay    time.Duration
+	answerCount   int
+	isUnreachable bool
+}
+
+// measureNodes probes the storage nodes. It returns once the time for probes has passed and those that have not answered are late.
+func (n *localNode) measureNodes(ctx context.Context, m *cluster.Map) nodeMeasurements {
+	nodes := listNodes(m, isStorageNodeUp)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var answerCount atomic.Int64
-	startTime, medianIndex := time.Now(), len(nodes)/2
-	delays := async.Map(nodes, func(node cluster.NodeID) (total time.Duration) {
-		for index := range delayProbeCount {
-			delay := n.services.Endpoint.MeasureDelay(ctx, node)
-			if ctx.Err() != nil {
-				return math.MaxInt64
+	startTime, probeTime := time.Now(), min(time.Duration(len(nodes))*probeTimePerNode, maxProbeTime)
+	var probedCount atomic.Int64
+	results := async.Map(nodes, func(node cluster.NodeID) nodeProbes {
+		return n.probeNode(ctx, node, func() {
+			if probedCount.Add(1) == int64(max(len(nodes)-1, 0)/2+1) {
+				elapsed := time.Since(startTime)
+				time.AfterFunc(max(lateFactor*elapsed+minProbeCount*delaySlack, probeTime)-elapsed, cancel)
 			}
-			// The first probe may include a handshake, which would raise the median and so hide late nodes.
-			if index > 0 {
-				total += delay
-			}
-		}
-		if answerCount.Add(1) == int64(medianIndex+1) {
-			time.AfterFunc((lateFactor-1)*time.Since(startTime)+lateSlack, cancel)
-		}
-		return total
+		})
 	})
-	lateNodes, sortedDelays := map[cluster.NodeID]bool{}, slices.Sorted(slices.Values(delays))
-	for index, delay := range delays {
-		if (delay-lateSlack)/lateFactor > sortedDelays[medianIndex] {
-			lateNodes[nodes[index]] = true
+	return summarizeProbes(nodes, results, n.self.ID, time.Since(startTime))
+}
+
+// probeNode calls onProbed once another node has answered minProbeCount probes or is unreachable. It returns at the latest when ctx ends.
+func (n *localNode) probeNode(ctx context.Context, node cluster.NodeID, onProbed func()) (result nodeProbes) {
+	// This call may include a handshake, which would raise the median and so hide late nodes.
+	usage, err := callNode(ctx, n, usageMethod, node, usageTimeout, &peer.Empty{})
+	if result.usage = usage; node == n.self.ID {
+		return result
+	}
+	if result.isUnreachable = errors.Is(err, transport.ErrUnreachable); result.isUnreachable {
+		onProbed()
+		return result
+	}
+	for result.answerCount < maxProbeCount {
+		if result.totalDelay += n.services.Endpoint.MeasureDelay(ctx, node); ctx.Err() != nil {
+			break
+		}
+		if result.answerCount++; result.answerCount == minProbeCount {
+			onProbed()
 		}
 	}
-	return lateNodes
+	return result
+}
+
+// summarizeProbes takes the results of nodes, and the duration of the measurement. That is the delay of a node without an answer.
+func summarizeProbes(nodes []cluster.NodeID, results []nodeProbes, self cluster.NodeID, duration time.Duration) nodeMeasurements {
+	measured := nodeMeasurements{map[cluster.NodeID]bool{}, map[cluster.NodeID]float64{}, map[cluster.NodeID]*placement.Usage{}}
+	delays := map[cluster.NodeID]time.Duration{}
+	for index, result := range results {
+		if result.usage != nil {
+			measured.usages[nodes[index]] = result.usage
+		}
+		switch node := nodes[index]; {
+		case node == self:
+		case result.isUnreachable:
+			measured.lateNodes[node], measured.relativeDelays[node] = true, math.Inf(1)
+		case result.answerCount == 0:
+			measured.lateNodes[node], delays[node] = true, max(duration, result.totalDelay)
+		default:
+			delays[node] = result.totalDelay / time.Duration(result.answerCount)
+		}
+	}
+	if len(delays) == 0 {
+		return measured
+	}
+	median := slices.Sorted(maps.Values(delays))[len(delays)/2]
+	for node, delay := range delays {
+		measured.lateNodes[node] = measured.lateNodes[node] || delay > lateFactor*median+delaySlack
+		measured.relativeDelays[node] = float64(delay+delaySlack) / float64(median+delaySlack)
+	}
+	return measured
 }

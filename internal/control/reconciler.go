@@ -188,7 +188,7 @@ func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
 	}
 	r.waitingMap = nil
 	options.Successors, options.ReceiveRates = r.findSuccessors(ctx, m), r.receiveRates
-	// A rebuild does not wait for reports. The next round corrects a target that lacks space.
+	// A rebuild does not wait for the reports of all nodes. The next round corrects a target that lacks space.
 	if moves := r.planAroundLateNodes(ctx, m, options, placement.PlanRepairs); len(moves) > 0 {
 		// A node that was too slow to get a shard would otherwise never be measured again.
 		clear(r.receiveRates)

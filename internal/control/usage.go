@@ -91,9 +91,13 @@ func (r *reconciler) needsUsages(m *cluster.Map) bool {
 		!m.Control.IsSettled() || slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return !shard.IsSettled() })
 }
 
+func (r *reconciler) getUsageInterval() time.Duration {
+	return max(reconcileInterval, time.Duration(len(r.usages))*usageIntervalPerNode)
+}
+
 // refreshUsages asks every node unless the last round is recent. It returns the capacities to record.
 func (r *reconciler) refreshUsages(ctx context.Context, m *cluster.Map) map[cluster.NodeID]int64 {
-	if time.Since(r.usageTime) < max(reconcileInterval, time.Duration(len(r.usages))*usageIntervalPerNode) {
+	if time.Since(r.usageTime) < r.getUsageInterval() {
 		return nil
 	}
 	r.isUsageRoundRequested.Store(false)

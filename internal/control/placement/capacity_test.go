@@ -214,7 +214,7 @@ func TestRebuildIsSpreadOverNodesThatAreShortOfSpace(t *testing.T) {
 	usages := makeUsages(m, 10)
 	for id, usage := range usages {
 		if id != successor {
-			usage.AvailableBytes = 45
+			usage.AvailableBytes = 50
 		}
 	}
 	applyPlan(m, Options{Usages: usages})

@@ -41,6 +41,8 @@ type Options struct {
 	// LateNodes answer much later than the others, so they probably receive slowly too. Nil means that no node has been probed,
 	// and a straggler then counts as late.
 	LateNodes map[cluster.NodeID]bool
+	// RelativeDelays has the delay of some nodes' answers, divided by the median. That of an unreachable node is infinite.
+	RelativeDelays map[cluster.NodeID]float64
 	// IsRebalanceDeferred starts no move whose only purpose is balance.
 	IsRebalanceDeferred bool
 	// ReceiveRates has the bytes per second at which some nodes rebuild. Each is positive.
@@ -62,7 +64,7 @@ func Plan(m *cluster.Map, options Options) []Move {
 }
 
 // PlanRepairs returns what Plan does if a voter has failed or a move is obsolete, and otherwise nothing.
-// It needs no Options.Usages, and omits the rebuilds that depend on them.
+// It omits the rebuilds that depend on a report of every node. Any Options.Usages only rank the targets.
 func PlanRepairs(m *cluster.Map, options Options) []Move {
 	p := newPlanner(m, options, MaxMovesPerNode)
 	p.isAwaitingUsages = true
@@ -94,7 +96,11 @@ func (p *planner) plan() {
 	for group, placement := range p.m.IteratePlacements {
 		p.adjustGroup(group, placement)
 	}
-	if p.options.IsRebalanceDeferred && !hasOverfullNode || p.m.Settings.IsRebalancePaused || p.isCapacityMissing {
+	if p.m.Settings.IsRebalancePaused {
+		p.relieveOverfullNodes()
+		return
+	}
+	if p.options.IsRebalanceDeferred && !hasOverfullNode || p.isCapacityMissing {
 		return
 	}
 	p.revertNeedlessMoves()

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -16,10 +17,14 @@ type nodeLoad struct {
 	replicaCount, leaderCount int
 	// shardWeight is the sum of cluster.Map.GetShardWeight over the replicas.
 	shardWeight float64
-	// moveCount counts unsettled moves from or to the node, and rebuildCount the shards that it rebuilds.
-	moveCount, rebuildCount int
-	// sourceShare is the number of shards that the node sends for rebuilds. One of two sources sends half a shard.
-	sourceShare float64
+	// moveCount counts unsettled moves from or to the node.
+	moveCount int
+	// receiveWeight and sendWeight are the weights of the shards that the node rebuilds, and that it sends for rebuilds.
+	// One of two sources sends half a shard.
+	receiveWeight, sendWeight float64
+	// delayClass is that of rebuildCost.
+	delayClass            float64
+	isLate, isUnreachable bool
 	// weight is the capacity. Similar nodes have one roundedWeight, so that other costs decide between them.
 	weight, roundedWeight float64
 	receiveRate           float64
@@ -130,6 +135,7 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 	p.meanLoad = p.computeMeanLoad()
 	p.markSuccessors()
 	p.assignRates()
+	p.assignDelays()
 	return p
 }
 
@@ -157,7 +163,7 @@ func (p *planner) addPlacement(group cluster.GroupID, placement *cluster.Placeme
 		// A change of the leader would restart the copy.
 		p.unsettledCount++
 	}
-	p.addSourceShares(placement.GetSettledNodes())
+	p.addSendWeights(group, placement.GetSettledNodes())
 	for slot, id := range placement.Nodes {
 		node := p.nodes[id]
 		node.groups = append(node.groups, group)
@@ -179,7 +185,7 @@ func (p *planner) countMove(group cluster.GroupID, from, to []cluster.NodeID, re
 	for _, id := range subtract(to, from) {
 		p.nodes[id].moveCount++
 		if reason == cluster.MoveRebuild && group != cluster.ControlGroup {
-			p.nodes[id].rebuildCount++
+			p.nodes[id].receiveWeight += p.getShardWeight(group)
 		}
 	}
 }
@@ -259,8 +265,8 @@ func (p *planner) canJoin(group cluster.GroupID, node *nodeLoad, peers []cluster
 }
 
 // chooseTarget returns the best of candidates to join peers in group, or nil. In order, it prefers fewer peers
-// in the same zone, enough space, a lower excess load, an earlier end of its transfers, timely answers, fewer transfers,
-// no shortage of space, the wiped node itself, a higher rate, a lower load, and fewer shards shared with the peers.
+// in the same zone, enough space, the other criteria of rebuildCost up to the delay, no shortage of space, the wiped node itself,
+// a higher rate, a lower load, and fewer shards shared with the peers.
 func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, candidates []*nodeLoad, reason cluster.MoveReason) *nodeLoad {
 	p.buildSharedCounts()
 	peerLoads := make([]*nodeLoad, len(peers))
@@ -269,7 +275,7 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 	}
 	isStrict, size, shardWeight := p.isZoneRuleStrict(group), p.shardBytes[group], p.getShardWeight(group)
 	var best *nodeLoad
-	var bestCost [12]float64
+	var bestCost [13]float64
 	for _, candidate := range candidates {
 		zonePeerCount, sharedCount := 0, 0
 		for _, peer := range peerLoads {
@@ -278,26 +284,26 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 			}
 			sharedCount += int(p.sharedCounts[peer.index*len(p.nodes)+candidate.index])
 		}
-		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) || candidate.hasFullMetadata() || p.isIsolated(candidate, peers) {
+		// PlanRepairs leaves the decision about an unusable node to Plan, which replaces it if another can take the replica.
+		isUnusable := candidate.hasFullMetadata() || p.isIsolated(candidate, peers)
+		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) || isUnusable && !p.isAwaitingUsages {
 			continue
 		}
-		var excessLoad, rebuildDuration, lateness, transferCount, receiveRate, refillCount float64
+		var rebuild rebuildCost
 		if reason == cluster.MoveRebuild && group != cluster.ControlGroup {
-			excessLoad = p.computeExcessLoad(candidate, group)
-			transferCount, receiveRate = float64(candidate.rebuildCount)+candidate.sourceShare, candidate.receiveRate
-			// Rates are noisy, so no node gets a second shard in order to beat an idle node of the median rate.
-			rebuildDuration = max(float64(candidate.rebuildCount+1)/receiveRate, 1/p.medianReceiveRate)
-			// The first probe of a wiped node includes the handshake.
-			if p.options.LateNodes[candidate.ID] && !candidate.isSuccessor {
-				lateness = 1
-			}
+			rebuild = p.computeRebuildCost(candidate, group)
 		}
-		if !candidate.isSuccessor {
-			refillCount = 1
+		if isUnusable {
+			rebuild.spaceShortage = math.Inf(1)
+		}
+		refillCount := 1.0
+		if candidate.isSuccessor {
+			refillCount = 0
 		}
 		level := candidate.getSpaceLevel(size)
 		cost := [...]float64{
-			float64(zonePeerCount), float64(max(level, spaceLow)), excessLoad, rebuildDuration, lateness, transferCount, float64(level), refillCount, -receiveRate,
+			float64(zonePeerCount), rebuild.spaceShortage, float64(max(level, spaceLow)), rebuild.excessLoad, float64(rebuild.availability), rebuild.duration,
+			rebuild.delayClass, float64(level), refillCount, rebuild.negatedRate,
 			(candidate.shardWeight + shardWeight) / candidate.roundedWeight, float64(sharedCount), float64(hashPair(group, candidate.ID)),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {

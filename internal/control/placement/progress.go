@@ -19,6 +19,9 @@ type receiverProgress struct {
 	fetchStartTime time.Time
 	// isSilent means that the latest sample had no answer.
 	isSilent bool
+	// usage is the latest answer. writtenBytes is the growth of the node's shards since the first one with a backlog.
+	usage        *Usage
+	writtenBytes int64
 	// shards includes those that have settled or have another target now.
 	shards map[cluster.GroupID]*shardProgress
 }
@@ -68,11 +71,14 @@ func (r *receiverProgress) hasEnded() bool {
 func (r *receiverProgress) getMeanRate() float64 { return r.getRateSince(r.startTime) }
 
 func (r *receiverProgress) getRateSince(startTime time.Time) float64 {
-	var byteCount int64
+	return float64(r.countReceivedBytes()) / max(r.sampleTime.Sub(startTime), time.Millisecond).Seconds()
+}
+
+func (r *receiverProgress) countReceivedBytes() (byteCount int64) {
 	for _, shard := range r.shards {
 		byteCount += max(shard.receivedBytes-shard.initialBytes, 0)
 	}
-	return float64(byteCount) / max(r.sampleTime.Sub(startTime), time.Millisecond).Seconds()
+	return byteCount
 }
 
 // RecordTargets starts the time of the new targets of m, and ends that of the former ones. usages gives the size of a settled shard.
@@ -118,6 +124,9 @@ func (p RebuildProgress) addTarget(group cluster.GroupID, id cluster.NodeID, now
 // RecordUsages takes the answers to requests that were sent at requestTime. A target without one has received nothing more.
 func (p RebuildProgress) RecordUsages(usages map[cluster.NodeID]*Usage, requestTime time.Time) {
 	for id, receiver := range p {
+		if usages[id] != nil {
+			receiver.recordWrites(usages[id])
+		}
 		for group, shard := range receiver.shards {
 			if shard.hasEnded {
 				continue
@@ -132,6 +141,36 @@ func (p RebuildProgress) RecordUsages(usages map[cluster.NodeID]*Usage, requestT
 			}
 		}
 	}
+}
+
+func (r *receiverProgress) recordWrites(usage *Usage) {
+	if r.usage != nil && !r.fetchStartTime.IsZero() {
+		for group, replica := range usage.Replicas {
+			// A replica that is being rebuilt also grows by the log entries that follow its snapshot.
+			if previous, isKnown := r.usage.Replicas[group]; isKnown && r.shards[group] == nil {
+				r.writtenBytes += replica.ByteCount - previous.ByteCount
+			}
+		}
+	}
+	r.usage = usage
+}
+
+// predictWriteBytes returns by how much the other shards of node grow until its rebuilds end, if both continue at their mean rates.
+// It returns zero until those rates have been measured for minPredictionAge.
+func (p RebuildProgress) predictWriteBytes(node cluster.NodeID) int64 {
+	const minPredictionAge = 2 * time.Second
+	receiver := p[node]
+	if receiver == nil || receiver.writtenBytes <= 0 || receiver.sampleTime.Sub(receiver.fetchStartTime) < minPredictionAge {
+		return 0
+	}
+	var missingBytes int64
+	for group, shard := range receiver.shards {
+		if !shard.hasEnded && !shard.isStalled {
+			missingBytes += receiver.usage.Replicas[group].MissingBytes
+		}
+	}
+	writeRatio := float64(receiver.writtenBytes) / float64(max(receiver.countReceivedBytes(), 1))
+	return int64(min(writeRatio*float64(missingBytes), float64(receiver.usage.AvailableBytes)))
 }
 
 // ListTargets returns the nodes that still rebuild a shard, and when the latest of those became a target.

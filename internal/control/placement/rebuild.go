@@ -104,6 +104,9 @@ func (p *planner) preferSurvivingLeader(group cluster.GroupID, voters []cluster.
 	if group == cluster.ControlGroup || len(survivors) == 0 || survivors[0] == voters[0] {
 		return
 	}
+	if timely := filter(survivors, func(id cluster.NodeID) bool { return !p.nodes[id].isLate }); len(timely) > 0 {
+		survivors = timely
+	}
 	leader := slices.MinFunc(survivors, func(a, b cluster.NodeID) int { return p.nodes[a].leaderCount - p.nodes[b].leaderCount })
 	voters[slices.Index(voters, leader)], voters[0] = voters[0], leader
 	p.nodes[leader].leaderCount++

@@ -27,16 +27,6 @@ func (p *planner) assignRates() {
 	}
 }
 
-// addSourceShares divides the transfers that replace the lost ones of voters among the others.
-func (p *planner) addSourceShares(voters []cluster.NodeID) {
-	lost := filter(voters, func(id cluster.NodeID) bool { return p.nodes[id].isLost() })
-	for _, id := range voters {
-		if !slices.Contains(lost, id) {
-			p.nodes[id].sourceShare += float64(len(lost)) / float64(len(voters)-len(lost))
-		}
-	}
-}
-
 func isRebuildTarget(placement *cluster.Placement, node cluster.NodeID) bool {
 	return placement != nil && placement.Reason == cluster.MoveRebuild && slices.Contains(placement.Nodes, node) && !slices.Contains(placement.SourceNodes, node)
 }
@@ -68,8 +58,9 @@ func (p *planner) getMissingBytes(node *nodeLoad, group cluster.GroupID) int64 {
 	return p.shardBytes[group]
 }
 
-// retargetRebuilds gives running rebuilds to other nodes where their targets have proved slow.
+// retargetRebuilds gives running rebuilds to other nodes where their targets are filling or have proved slow.
 func (p *planner) retargetRebuilds() {
+	p.replaceFillingTargets()
 	reporting := filter(p.eligible, func(node *nodeLoad) bool { return node.usage != nil })
 	for _, node := range reporting {
 		for _, group := range p.listRebuilds(node) {
@@ -108,7 +99,8 @@ func (p *planner) replaceTarget(group cluster.GroupID, current *nodeLoad, candid
 
 // canTakeOver excludes the earlier targets of group, so that its rebuild cannot alternate between nodes.
 func (p *planner) canTakeOver(group cluster.GroupID, candidate *nodeLoad) bool {
-	return candidate.canComplete(p.shardBytes[group]) && !p.options.LateNodes[candidate.ID] && !slices.Contains(p.m.Shards[group].PreviousNodes, candidate.ID)
+	return candidate.canComplete(p.shardBytes[group]) && candidate.getSpaceShortage(p.shardBytes[group]) == 0 &&
+		!candidate.isLate && !slices.Contains(p.m.Shards[group].PreviousNodes, candidate.ID)
 }
 
 // isBetterTarget compares recent rates. It replaces only the first target, because the sources may be what is slow.

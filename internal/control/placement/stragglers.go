@@ -82,6 +82,6 @@ func (p *planner) replaceStraggler(group cluster.GroupID, node *nodeLoad, remain
 	}
 	return p.replaceTarget(group, node, filter(p.eligible, func(candidate *nodeLoad) bool {
 		measured := p.options.Progress[candidate.ID]
-		return candidate.rebuildCount == 0 && p.canTakeOver(group, candidate) && (measured == nil || isFaster(measured.getMeanRate()))
+		return candidate.receiveWeight == 0 && p.canTakeOver(group, candidate) && (measured == nil || isFaster(measured.getMeanRate()))
 	})) != nil
 }
