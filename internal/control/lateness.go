@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -25,13 +26,16 @@ const (
 	// A node is late if its mean delay exceeds lateFactor times the median plus delaySlack.
 	lateFactor = 2
 	delaySlack = time.Millisecond
+	// A node is late too if the share of processor time that its host grants is below lateShareRatio times the median.
+	lateShareRatio = 0.75
+	maxStealRatio  = 0.9
 )
 
 // nodeMeasurements is the result of probing the storage nodes.
 type nodeMeasurements struct {
-	// lateNodes and relativeDelays are those of placement.Options.
-	lateNodes      map[cluster.NodeID]bool
-	relativeDelays map[cluster.NodeID]float64
+	// lateNodes and slownesses are those of placement.Options.
+	lateNodes  map[cluster.NodeID]bool
+	slownesses map[cluster.NodeID]float64
 	// usages lacks the reports of the nodes that answered last.
 	usages map[cluster.NodeID]*placement.Usage
 }
@@ -51,7 +55,7 @@ func (r *reconciler) planAroundLateNodes(
 	measured := r.measureNodes(ctx, m)
 	measured.addThrottledSources(m, moves)
 	r.lateNodes, r.latenessTime = measured.lateNodes, time.Now()
-	options.LateNodes, options.RelativeDelays = measured.lateNodes, measured.relativeDelays
+	options.LateNodes, options.Slownesses = measured.lateNodes, measured.slownesses
 	if options.Usages == nil {
 		options.Usages = r.addRecentUsages(measured.usages)
 	}
@@ -95,21 +99,21 @@ func (n *localNode) measureNodes(ctx context.Context, m *cluster.Map) nodeMeasur
 	nodes := listNodes(m, isStorageNodeUp)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	startTime, probeTime := time.Now(), min(time.Duration(len(nodes))*probeTimePerNode, maxProbeTime)
+	startTime := time.Now()
+	endTime := startTime.Add(min(time.Duration(len(nodes))*probeTimePerNode, maxProbeTime))
 	var probedCount atomic.Int64
 	results := async.Map(nodes, func(node cluster.NodeID) nodeProbes {
-		return n.probeNode(ctx, node, func() {
+		return n.probeNode(ctx, node, endTime, func() {
 			if probedCount.Add(1) == int64(max(len(nodes)-1, 0)/2+1) {
-				elapsed := time.Since(startTime)
-				time.AfterFunc(max(lateFactor*elapsed+minProbeCount*delaySlack, probeTime)-elapsed, cancel)
+				time.AfterFunc(max((lateFactor-1)*time.Since(startTime)+minProbeCount*delaySlack, time.Until(endTime)), cancel)
 			}
 		})
 	})
 	return summarizeProbes(nodes, results, n.self.ID, time.Since(startTime))
 }
 
-// probeNode calls onProbed once another node has answered minProbeCount probes or is unreachable. It returns at the latest when ctx ends.
-func (n *localNode) probeNode(ctx context.Context, node cluster.NodeID, onProbed func()) (result nodeProbes) {
+// probeNode calls onProbed once another node has answered minProbeCount probes or is unreachable. It starts further ones until endTime.
+func (n *localNode) probeNode(ctx context.Context, node cluster.NodeID, endTime time.Time, onProbed func()) (result nodeProbes) {
 	// This call may include a handshake, which would raise the median and so hide late nodes.
 	usage, err := callNode(ctx, n, usageMethod, node, usageTimeout, &peer.Empty{})
 	if result.usage = usage; node == n.self.ID {
@@ -119,7 +123,7 @@ func (n *localNode) probeNode(ctx context.Context, node cluster.NodeID, onProbed
 		onProbed()
 		return result
 	}
-	for result.answerCount < maxProbeCount {
+	for result.answerCount < minProbeCount || result.answerCount < maxProbeCount && time.Now().Before(endTime) {
 		if result.totalDelay += n.services.Endpoint.MeasureDelay(ctx, node); ctx.Err() != nil {
 			break
 		}
@@ -141,20 +145,44 @@ func summarizeProbes(nodes []cluster.NodeID, results []nodeProbes, self cluster.
 		switch node := nodes[index]; {
 		case node == self:
 		case result.isUnreachable:
-			measured.lateNodes[node], measured.relativeDelays[node] = true, math.Inf(1)
+			measured.lateNodes[node], measured.slownesses[node] = true, math.Inf(1)
 		case result.answerCount == 0:
 			measured.lateNodes[node], delays[node] = true, max(duration, result.totalDelay)
 		default:
 			delays[node] = result.totalDelay / time.Duration(result.answerCount)
 		}
 	}
-	if len(delays) == 0 {
-		return measured
-	}
-	median := slices.Sorted(maps.Values(delays))[len(delays)/2]
+	medianDelay := getMedian(delays)
 	for node, delay := range delays {
-		measured.lateNodes[node] = measured.lateNodes[node] || delay > lateFactor*median+delaySlack
-		measured.relativeDelays[node] = float64(delay+delaySlack) / float64(median+delaySlack)
+		measured.lateNodes[node] = measured.lateNodes[node] || delay > lateFactor*medianDelay+delaySlack
+		measured.slownesses[node] = float64(delay+delaySlack) / float64(medianDelay+delaySlack)
 	}
+	measured.addStealRatios()
 	return measured
+}
+
+// addStealRatios finds the starved machines that probes miss: one without clients answers quickly until it has to work.
+func (n nodeMeasurements) addStealRatios() {
+	shares := map[cluster.NodeID]float64{}
+	for node, usage := range n.usages {
+		if shares[node] = 1; usage.StealRatio > 0 {
+			shares[node] -= min(usage.StealRatio, maxStealRatio)
+		}
+	}
+	medianShare := getMedian(shares)
+	for node, share := range shares {
+		n.lateNodes[node] = n.lateNodes[node] || share < lateShareRatio*medianShare
+		if _, isProbed := n.slownesses[node]; isProbed {
+			// The square lets a tenth of the time weigh as much as a quarter of the delay, which is the noisier measurement.
+			n.slownesses[node] *= (medianShare / share) * (medianShare / share)
+		}
+	}
+}
+
+// getMedian returns the upper median, or zero without values.
+func getMedian[Value cmp.Ordered](values map[cluster.NodeID]Value) (median Value) {
+	if len(values) > 0 {
+		median = slices.Sorted(maps.Values(values))[len(values)/2]
+	}
+	return median
 }

@@ -85,6 +85,8 @@ type Environment struct {
 	BodyFileSystem                        disk.FileSystem
 	// ReadBirthTime returns the creation time of a file of MetadataFileSystem, or errors.ErrUnsupported.
 	ReadBirthTime func(path string) (time.Time, error)
+	// ReadProcessorTimes returns those of the machine. After an error, the node reports no steal time.
+	ReadProcessorTimes func() (ProcessorTimes, error)
 	// BootID changes whenever the machine restarts.
 	BootID string
 	// OnFatalError is called when the metadata disk fails. It must not return.

@@ -83,6 +83,7 @@ type Node struct {
 
 	// latestReceiveRate is the repair rate of the latest usage report that had one, in bytes per second.
 	latestReceiveRate atomic.Int64
+	steal             stealMeter
 }
 
 // Start opens the node's disks and starts to serve. It first salvages metadata that is corrupt, and quarantines
@@ -317,6 +318,8 @@ func (n *Node) startServices() error {
 	if n.Bodies != nil {
 		services.HasUsableDisk = func() bool { return n.Bodies.IsUsable() && !n.Host.IsDiskHung() }
 		services.HasSpace, services.GetUsage = n.Space.HasSpace, n.getUsage
+		// The first report of a wiped node decides whether it rebuilds a shard, and needs an earlier reading.
+		n.steal.measureRatio(n.environment.ReadProcessorTimes)
 		services.FindUsedDirectory = n.Bodies.FindDirectoryAwaitingMap
 	}
 	n.Control.Start(services)

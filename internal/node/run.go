@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 		DrawRandom: rand.Uint64,
 		Network:    &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},
 		MetadataFileSystem: inodeAwareFileSystem{vfs.Default}, RuntimeFileSystem: vfs.Default, BodyFileSystem: mountGuard{disk.OS{}, mounts},
-		BootID: strings.TrimSpace(bootID), ReadBirthTime: readBirthTime,
+		BootID: strings.TrimSpace(bootID), ReadBirthTime: readBirthTime, ReadProcessorTimes: readProcessorTimes,
 		OnFatalError: exitProcess, ExitProcess: exitProcess, stopProgress: stopProgress,
 	})
 }

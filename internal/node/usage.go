@@ -12,6 +12,7 @@ func (n *Node) getUsage(includesReplicas bool) *placement.Usage {
 	volume := n.Space.GetStatus()
 	usage.MetadataCapacityBytes = volume.CapacityBytes
 	usage.IsMetadataFull, usage.IsMetadataCritical = volume.Level != freespace.LevelNormal, volume.Level == freespace.LevelCritical
+	usage.StealRatio = n.steal.measureRatio(n.environment.ReadProcessorTimes)
 	if !includesReplicas {
 		return usage
 	}

@@ -38,11 +38,11 @@ type Options struct {
 	Successors map[cluster.NodeID]cluster.NodeID
 	// StalledNodes have been down for so long that moves to them get another target.
 	StalledNodes map[cluster.NodeID]bool
-	// LateNodes answer much later than the others, so they probably receive slowly too. Nil means that no node has been probed,
+	// LateNodes answer much later or get much less processor time than the others, so they probably receive slowly too. Nil means that no node has been probed,
 	// and a straggler then counts as late.
 	LateNodes map[cluster.NodeID]bool
-	// RelativeDelays has the delay of some nodes' answers, divided by the median. That of an unreachable node is infinite.
-	RelativeDelays map[cluster.NodeID]float64
+	// Slownesses ranks the measured nodes. It is 1 for a typical node, positive, and infinite for an unreachable one.
+	Slownesses map[cluster.NodeID]float64
 	// IsRebalanceDeferred starts no move whose only purpose is balance.
 	IsRebalanceDeferred bool
 	// ReceiveRates has the bytes per second at which some nodes rebuild. Each is positive.

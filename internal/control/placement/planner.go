@@ -22,8 +22,8 @@ type nodeLoad struct {
 	// receiveWeight and sendWeight are the weights of the shards that the node rebuilds, and that it sends for rebuilds.
 	// One of two sources sends half a shard.
 	receiveWeight, sendWeight float64
-	// delayClass is that of rebuildCost.
-	delayClass            float64
+	// slownessClass is that of rebuildCost.
+	slownessClass         float64
 	isLate, isUnreachable bool
 	// weight is the capacity. Similar nodes have one roundedWeight, so that other costs decide between them.
 	weight, roundedWeight float64
@@ -135,7 +135,7 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 	p.meanLoad = p.computeMeanLoad()
 	p.markSuccessors()
 	p.assignRates()
-	p.assignDelays()
+	p.assignSlownesses()
 	return p
 }
 
@@ -265,7 +265,7 @@ func (p *planner) canJoin(group cluster.GroupID, node *nodeLoad, peers []cluster
 }
 
 // chooseTarget returns the best of candidates to join peers in group, or nil. In order, it prefers fewer peers
-// in the same zone, enough space, the other criteria of rebuildCost up to the delay, no shortage of space, the wiped node itself,
+// in the same zone, enough space, the other criteria of rebuildCost up to the slowness, no shortage of space, the wiped node itself,
 // a higher rate, a lower load, and fewer shards shared with the peers.
 func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, candidates []*nodeLoad, reason cluster.MoveReason) *nodeLoad {
 	p.buildSharedCounts()
@@ -303,7 +303,7 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 		level := candidate.getSpaceLevel(size)
 		cost := [...]float64{
 			float64(zonePeerCount), rebuild.spaceShortage, float64(max(level, spaceLow)), rebuild.excessLoad, float64(rebuild.availability), rebuild.duration,
-			rebuild.delayClass, float64(level), refillCount, rebuild.negatedRate,
+			rebuild.slownessClass, float64(level), refillCount, rebuild.negatedRate,
 			(candidate.shardWeight + shardWeight) / candidate.roundedWeight, float64(sharedCount), float64(hashPair(group, candidate.ID)),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {

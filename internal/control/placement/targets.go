@@ -9,11 +9,11 @@ import (
 // journal/rebuild-target-ranking.md has the reasons for these values.
 const (
 	// lateSlowdown is how many times longer a late node is assumed to need for a shard.
-	lateSlowdown = 3
+	lateSlowdown = 2
 	// sendCost is the time that sending a shard takes from a node's receiving, relative to that of receiving one.
 	sendCost = 0.25
-	// delayStep is the ratio up to which two delays count as equal, so that the load decides between similar nodes.
-	delayStep = 1.25
+	// slownessStep is the ratio up to which two values of Options.Slownesses count as equal, so that the load decides between similar nodes.
+	slownessStep = 1.25
 )
 
 // availability orders the targets of a rebuild before their speed does.
@@ -33,14 +33,14 @@ type rebuildCost struct {
 	availability              availability
 	// duration is the time until the node has received all its shards, in that which a median node needs for a weight of 1.
 	duration float64
-	// delayClass is the logarithm of Options.RelativeDelays to the base delayStep. It is infinite for a node without a delay.
-	delayClass, negatedRate float64
+	// slownessClass is the logarithm of Options.Slownesses to the base slownessStep. It is infinite for an unmeasured node.
+	slownessClass, negatedRate float64
 }
 
 func (p *planner) computeRebuildCost(node *nodeLoad, group cluster.GroupID) rebuildCost {
 	cost := rebuildCost{
 		spaceShortage: node.getSpaceShortage(p.shardBytes[group]), excessLoad: p.computeExcessLoad(node, group),
-		delayClass: node.delayClass, negatedRate: -node.receiveRate,
+		slownessClass: node.slownessClass, negatedRate: -node.receiveRate,
 	}
 	// Rates are noisy and change within minutes. So only one below half of the median counts, and none raises a node's share.
 	slowdown := max(math.Floor(p.medianReceiveRate/node.receiveRate), 1)
@@ -60,12 +60,12 @@ func (p *planner) computeRebuildCost(node *nodeLoad, group cluster.GroupID) rebu
 	return cost
 }
 
-func (p *planner) assignDelays() {
+func (p *planner) assignSlownesses() {
 	for id, node := range p.nodes {
-		delay, isMeasured := p.options.RelativeDelays[id]
-		node.isLate, node.isUnreachable, node.delayClass = p.options.LateNodes[id], math.IsInf(delay, 1), math.Inf(1)
+		slowness, isMeasured := p.options.Slownesses[id]
+		node.isLate, node.isUnreachable, node.slownessClass = p.options.LateNodes[id], math.IsInf(slowness, 1), math.Inf(1)
 		if isMeasured {
-			node.delayClass = math.Round(math.Log(delay) / math.Log(delayStep))
+			node.slownessClass = math.Round(math.Log(slowness) / math.Log(slownessStep))
 		}
 	}
 }

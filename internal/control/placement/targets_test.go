@@ -89,13 +89,13 @@ func TestRebuildOfAZoneIsSpreadEvenlyWhateverRatesWereMeasured(t *testing.T) {
 	})
 }
 
-// drawDelays makes up to a third of the nodes late, and gives the others delays around the median.
-func drawDelays(t *rapid.T, m *cluster.Map) Options {
-	options := Options{LateNodes: map[cluster.NodeID]bool{}, RelativeDelays: map[cluster.NodeID]float64{}}
+// drawSlownesses makes up to a third of the nodes late, and gives the others a slowness around 1.
+func drawSlownesses(t *rapid.T, m *cluster.Map) Options {
+	options := Options{LateNodes: map[cluster.NodeID]bool{}, Slownesses: map[cluster.NodeID]float64{}}
 	lateCount := rapid.IntRange(0, len(m.Nodes)/3).Draw(t, "lateCount")
 	for index, id := range rapid.Permutation(slices.Sorted(maps.Keys(m.Nodes))).Draw(t, "order") {
-		if options.RelativeDelays[id] = 0.6 + 1.3*float64(index)/float64(len(m.Nodes)); index < lateCount {
-			options.LateNodes[id], options.RelativeDelays[id] = true, 8
+		if options.Slownesses[id] = 0.6 + 1.3*float64(index)/float64(len(m.Nodes)); index < lateCount {
+			options.LateNodes[id], options.Slownesses[id] = true, 8
 		}
 	}
 	return options
@@ -106,7 +106,7 @@ func TestRebuildTakesTheFastestNodesThatAreNoSources(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := cloneMap(initial)
 		wipeNode(m, cluster.NodeID(rapid.IntRange(1, len(m.Nodes)).Draw(t, "wiped")))
-		options := drawDelays(t, m)
+		options := drawSlownesses(t, m)
 		applyPlan(m, options)
 		receiveCounts, sourceCounts := countTransfers(m)
 		require.Len(t, receiveCounts, 24)
@@ -117,7 +117,7 @@ func TestRebuildTakesTheFastestNodesThatAreNoSources(t *testing.T) {
 				for _, node := range p.eligible {
 					if p.canJoin(group, node, subtract(shard.Nodes, []cluster.NodeID{target})) && receiveCounts[node.ID]+sourceCounts[node.ID] == 0 && !node.isLate {
 						require.Zero(t, sourceCounts[target], "node %s is idle", node.ID)
-						require.Less(t, options.RelativeDelays[target], delayStep*options.RelativeDelays[node.ID], "node %s is idle", node.ID)
+						require.Less(t, options.Slownesses[target], slownessStep*options.Slownesses[node.ID], "node %s is idle", node.ID)
 					}
 				}
 			}
@@ -129,9 +129,9 @@ func TestLateNodesRebuildLessOfAZoneAndUnreachableOnesNothing(t *testing.T) {
 	initial := newTestMap(90, 6, 720)
 	rapid.Check(t, func(t *rapid.T) {
 		m := cloneMap(initial)
-		options := drawDelays(t, m)
+		options := drawSlownesses(t, m)
 		const unreachable = 1
-		options.LateNodes[unreachable], options.RelativeDelays[unreachable] = true, math.Inf(1)
+		options.LateNodes[unreachable], options.Slownesses[unreachable] = true, math.Inf(1)
 		for id := cluster.NodeID(6); id <= 90; id += 6 {
 			wipeNode(m, id)
 		}
@@ -139,7 +139,7 @@ func TestLateNodesRebuildLessOfAZoneAndUnreachableOnesNothing(t *testing.T) {
 		receiveCounts, _ := countTransfers(m)
 		require.Zero(t, receiveCounts[unreachable])
 		for id, count := range receiveCounts {
-			require.LessOrEqual(t, count, map[bool]int{false: 7, true: 2}[options.LateNodes[id]], "node %s", id)
+			require.LessOrEqual(t, count, map[bool]int{false: 6, true: 3}[options.LateNodes[id]], "node %s", id)
 		}
 	})
 }

@@ -42,7 +42,8 @@ type Machine struct {
 	clockOffset        atomic.Pointer[time.Duration]
 	addressChangeCount atomic.Int32
 	// foreignBytes of the metadata volume belong to another program.
-	foreignBytes atomic.Int64
+	foreignBytes   atomic.Int64
+	stealStartTime atomic.Pointer[time.Time]
 
 	// mutex also keeps disk operations from starting, so copies of several volumes show one instant.
 	mutex         sync.Mutex
@@ -260,4 +261,15 @@ func (m *Machine) recordExit(p *process, err error) {
 		m.cluster.Logf("%v", m.exitError)
 	}
 	m.killLocked()
+}
+
+// StartStealing makes the machine report from now on that its host withholds half of its processor time. It slows nothing down.
+func (m *Machine) StartStealing() { m.stealStartTime.Store(new(time.Now())) }
+
+func (m *Machine) readProcessorTimes() (node.ProcessorTimes, error) {
+	times := node.ProcessorTimes{BusySeconds: float64(time.Now().UnixMicro()) / 1e6}
+	if startTime := m.stealStartTime.Load(); startTime != nil {
+		times.StealSeconds = time.Since(*startTime).Seconds()
+	}
+	return times, nil
 }

@@ -47,6 +47,7 @@ func newProcessLocked(m *Machine) *process {
 	p.environment = node.Environment{
 		Network: m.host, ServerNetwork: m.host, BodyFileSystem: m.disks.Bodies, BootID: strconv.Itoa(m.Index) + "-" + strconv.Itoa(m.bootCount),
 		Dial:               m.dialOutside,
+		ReadProcessorTimes: m.readProcessorTimes,
 		MetadataFileSystem: p.wrapFileSystem(VolumeMetadata, metadataVolume{m.disks.Metadata, p}),
 		RuntimeFileSystem:  p.wrapFileSystem(VolumeRuntime, m.runtime),
 		ReadBirthTime:      func(string) (time.Time, error) { return birthTime, nil },
