@@ -37,6 +37,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [placement](placement.md) | zones, balance and spread rebuilds |
 | | [capacity](capacity.md) | unequal nodes, full nodes and drains that do not fit |
 | | [map-distribution](map-distribution.md) | how the cluster map reaches 1,000 nodes |
+| | [rebuild-target-ranking](rebuild-target-ranking.md) | idle nodes first; steal time instead of probes alone |
 | | [rebuild-tail](rebuild-tail.md) | slow receivers and sources: who takes over, and when |
 | | [pace-on-noisy-hosts](pace-on-noisy-hosts.md) | the pacer took other hosts' latency for its own harm |
 | | [pace](pace.md) | one controller on each node, on the tail of its own clients' latency |
@@ -446,6 +447,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A move off a full metadata volume was not recorded](bug-evacuation-is-not-recorded.md)
 - [The first node back from a zone's outage got every shard](bug-first-node-of-a-zone-gets-every-shard.md)
 - [The first nodes back in a wiped zone got far too many replicas](bug-wiped-zone-overloads-first-nodes.md)
+- [A rebuild filled its receivers while other nodes were empty](bug-rebuild-fills-its-receivers.md)
 - [A voter without space blocked moves and rebuilds](bug-full-voter-blocks-moves.md)
 - [A cluster map over 64 MiB kept a wiped node out](bug-large-map-blocks-wiped-node.md)
 - [`cluster recover` called a running, wiped node absent](bug-recovery-names-a-running-node.md)
