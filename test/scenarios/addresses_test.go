@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -38,6 +39,13 @@ func TestControlMajorityReturnsAtNewAddresses(t *testing.T) {
 				f.waitUntil("the map has the new addresses", time.Minute, func() bool {
 					return !slices.ContainsFunc(moved, func(m *machine) bool { return f.GetMap().FindNode(m.Name).PeerAddress != m.GetPeerAddress() })
 				})
+				// The verification runs on any node, and fails while that node's dial of an old address backs off.
+				for _, m := range f.ListMachines() {
+					f.waitUntil(m.Name+" reaches every node", time.Minute, func() bool {
+						status, err := simcluster.CallAdmin(f.t.Context(), m, adminapi.GetStatus, &adminapi.Empty{})
+						return err == nil && !slices.ContainsFunc(status.Nodes, func(n adminapi.NodeStatus) bool { return !n.IsAnswering })
+					})
+				}
 				f.requireHealed()
 			})
 		})
