@@ -118,7 +118,7 @@ func (r *reconciler) runStep() time.Duration {
 		r.interval = minStepInterval
 	case errors.Is(err, errNeedsSlot):
 		// The next step decides again, because the wait may be long.
-		r.slot = r.rebuildSlots.acquire(ctx, status.Changed)
+		r.slot = r.rebuildSlots.acquire(ctx, status.Changed, len(r.config.Host.ListGroups()))
 		r.task.Wake()
 	default:
 		delay, r.interval = r.interval, min(2*r.interval, max(maxStepInterval, time.Duration(r.unsettledCount.Load())*stepIntervalPerGroup))

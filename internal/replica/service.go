@@ -55,7 +55,7 @@ type Service struct {
 	stager *Stager
 	rows   rowCache
 
-	rebuildSlots rebuildSlots
+	rebuildSlots *rebuildSlots
 	// reconcilers maps each running *multiraft.Group to the *multiraft.Task of its reconciler.
 	reconcilers sync.Map
 	// unsettledCount is the number of unsettled groups that this node led at the latest map change.
