@@ -44,6 +44,10 @@ func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) 
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, time.Duration(request.MaxWaitMillis)*time.Millisecond)
 	defer cancel()
+	// A round costs a report for each replica, so it follows a large rebuild. Without reports, every group has a defect.
+	if m := s.config.Control.GetMap(); m != nil && hasLargeRebuild(m) {
+		s.waitForGroups(waitCtx, (&health.Observation{Map: m}).ListGroups(), requests)
+	}
 	status, o := s.buildStatus(ctx, requests)
 	rounds := rate.NewLimiter(rate.Every(getRoundInterval(status)), 1)
 	for !request.IsSatisfiedBy(&status.Summary) {
@@ -90,12 +94,16 @@ func isRebuilding(placement *cluster.Placement) bool {
 	return placement != nil && placement.Reason == cluster.MoveRebuild
 }
 
+func hasLargeRebuild(m *cluster.Map) bool {
+	return countUnsettledGroups(m)["rebuild"] > maxWatchedGroupCount
+}
+
 // waitForLargeRebuild waits, without a request, while the node's map has over maxWatchedGroupCount groups in a rebuild.
 // It returns the last map if it has waited, and otherwise nil.
 func (s *Server) waitForLargeRebuild(ctx context.Context) *cluster.Map {
 	for hasWaited := false; ; hasWaited = true {
 		m, mapChanged := s.config.Control.WatchMap()
-		if countUnsettledGroups(m)["rebuild"] <= maxWatchedGroupCount || ctx.Err() != nil {
+		if !hasLargeRebuild(m) || ctx.Err() != nil {
 			if hasWaited {
 				return m
 			}

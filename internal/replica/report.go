@@ -18,8 +18,15 @@ import (
 	"github.com/kavrel/kavrel/internal/repair/inspection"
 )
 
-// reportTimeout bounds the ReadIndex and the wait for bodies in flight of one report.
-const reportTimeout = time.Second
+const (
+	// reportTimeout bounds the ReadIndex and the wait for bodies in flight of one report.
+	reportTimeout = time.Second
+	// A node starts the reports of its replicas in batches, so that they do not occupy all its processors.
+	// The batches are reportBatchInterval apart, or less if the last would start after maxReportDelay.
+	reportBatchSize     = 32
+	reportBatchInterval = 5 * time.Millisecond
+	maxReportDelay      = reportTimeout / 4
+)
 
 // Peer methods that operator commands and membership changes call.
 var (
@@ -103,7 +110,11 @@ func (s *Service) GetReplicaReports(callerCtx context.Context, requiredIndexes m
 	var workers async.Queue
 	defer workers.Close()
 	calls.Add(len(groups))
+	startTime, interval := time.Now(), min(reportBatchInterval, maxReportDelay/time.Duration(len(groups)/reportBatchSize+1))
 	for index, group := range groups {
+		if index > 0 && index%reportBatchSize == 0 {
+			async.Sleep(ctx, time.Until(startTime.Add(time.Duration(index/reportBatchSize)*interval)))
+		}
 		workers.Go(func() {
 			defer calls.Done()
 			if callerCtx.Err() == nil {

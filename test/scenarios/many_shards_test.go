@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/observer"
+	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -91,5 +94,40 @@ func TestReplicasOfAWipedNodeAreRebuiltAFewAtATime(t *testing.T) {
 		f.requireHealed()
 		f.waitForSettledShards()
 		require.Less(t, f.GetMap().Version-mapVersion, uint64(manyShardCount/2), "settlements share map changes")
+	})
+}
+
+// All reports at once would occupy every processor of every node.
+func TestReportsOfManyReplicasAreSpreadOverTime(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: manyShardCount}, func(t *testing.T, f *fixture) {
+		f.requireHealed()
+		replicas := f.GetMachine(0).GetNode().Replicas
+		startTime := time.Now()
+		reports, err := replicas.GetReplicaReports(t.Context(), nil)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(startTime), 15*time.Millisecond)
+		require.Len(t, reports, manyShardCount+1)
+		for _, report := range reports {
+			require.True(t, report.IsComplete, "group %s", report.Group)
+		}
+	})
+}
+
+// The continuation token names the replicas of the request's latest round.
+func TestWaitForALargeRebuildBeginsWithoutARound(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: manyShardCount}, func(t *testing.T, f *fixture) {
+		wiped, asked := f.GetMachine(2), f.GetMachine(0)
+		wiped.Kill()
+		wiped.Wipe()
+		f.startMachines(wiped)
+		countReplicas := func() int { return len(wiped.GetNode().Host.ListGroups()) }
+		f.waitUntil("the first rebuilds have started", time.Minute, func() bool { return countReplicas() > 4 })
+		initialCount := countReplicas()
+		result := requireAdminCall(t, asked, adminapi.WaitHealed, adminapi.WaitRequest{MaxWaitMillis: 700})
+		require.False(t, result.IsHealed)
+		var requests observer.ReportRequests
+		require.NoError(t, codec.Unmarshal(result.ContinuationToken, &requests))
+		require.Greater(t, len(requests[wiped.GetNode().Endpoint.Node()].RequiredIndexes), initialCount+10)
+		require.True(t, requireAdminCall(t, asked, adminapi.WaitHealed, adminapi.WaitRequest{MaxWaitMillis: 20_000}).IsHealed)
 	})
 }
