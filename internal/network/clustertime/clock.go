@@ -22,12 +22,17 @@ const (
 	retryInterval = 20 * time.Millisecond
 	// waitTimeout bounds a caller's wait for samples.
 	waitTimeout = 10 * time.Second
+	// joinTimeout bounds its wait for the first map. A wiped node may need much longer, while the other gateways can serve.
+	joinTimeout = 200 * time.Millisecond
 )
 
 // readClock returns the node's wall clock in Unix microseconds.
 var readClock = peer.Method[peer.Empty, int64]{Name: "replica.clock", Class: transport.ClassMetadata}
 
-var errUnconfirmed = object.ErrServiceUnavailable.WithMessage("No other node confirms the clock of this one.")
+var (
+	errUnconfirmed = object.ErrServiceUnavailable.WithMessage("No other node confirms the clock of this one.")
+	errNotJoined   = object.ErrServiceUnavailable.WithMessage("This node has not joined a cluster yet.")
+)
 
 // Clock samples the wall clocks of a few storage nodes.
 type Clock struct {
@@ -72,10 +77,25 @@ func (c *Clock) Close() {
 	c.tasks.Wait()
 }
 
-// WaitForTime returns the time by the selected nodes, which may be ambiguous. It fails with 503 if the node has no map,
-// or if no other domain answers although the map has a storage node that is not down.
+// WaitForTime returns the time by the selected nodes, which may be ambiguous. It fails with 503 if the node gets no map
+// within joinTimeout, or if no other domain answers although the map has a storage node that is not down.
 func (c *Clock) WaitForTime(ctx context.Context) (cluster.TimeInterval, error) {
+	if c.maps.GetMap() == nil && !c.waitForFirstMap(ctx) {
+		return cluster.TimeInterval{}, errNotJoined
+	}
 	return c.waitForTally(ctx, nil, time.Time{})
+}
+
+// waitForFirstMap reports whether the node has a map within joinTimeout.
+func (c *Clock) waitForFirstMap(ctx context.Context) bool {
+	if clusterMap, mapChanged := c.maps.WatchMap(); clusterMap == nil {
+		select {
+		case <-mapChanged:
+		case <-ctx.Done():
+		case <-time.After(joinTimeout):
+		}
+	}
+	return c.maps.GetMap() != nil
 }
 
 // WaitForGroupTime returns the time by a quorum of the voters, or by the selected nodes if the voters that answer disagree.

@@ -94,6 +94,22 @@ func TestStartingPeersConfirmNoClock(t *testing.T) {
 	})
 }
 
+func TestNodeWithoutAMapHoldsACallerOnlyBriefly(t *testing.T) {
+	runFixture(t, "abc", func(f *fixture) {
+		clusterMap, startTime := f.Maps.GetMap(), time.Now()
+		f.Maps.SetMap(nil)
+		_, err := f.clock.WaitForTime(f.t.Context())
+		require.ErrorContains(f.t, err, "has not joined")
+		require.ErrorIs(f.t, err, object.ErrServiceUnavailable)
+		require.Less(f.t, time.Since(startTime), 300*time.Millisecond, "simulated time")
+
+		time.AfterFunc(joinTimeout/2, func() { f.Maps.SetMap(clusterMap) })
+		now, err := f.clock.WaitForTime(f.t.Context())
+		require.NoError(f.t, err)
+		f.requireTime(0, now)
+	})
+}
+
 func TestOneFastPeerThatTheMapHasAsDownSetsNoClock(t *testing.T) {
 	runFixture(t, "ab", func(f *fixture) {
 		f.setOffset(time.Hour, 1)
