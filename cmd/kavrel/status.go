@@ -47,14 +47,21 @@ func formatHealth(health adminapi.Health) string { return strings.ReplaceAll(str
 
 func printSummary(t *terminal, s *adminapi.Summary, nodes []adminapi.NodeStatus) {
 	headline := formatHealth(s.Health)
-	if s.Space.FullShardCount > 0 {
+	if s.Health == adminapi.HealthHealing && s.WaitingShardCount > 0 && s.WaitingShardCount == s.ShardCounts[adminapi.HealthHealing] {
+		headline += " waits for absent nodes"
+	}
+	if s.Space.FullShardCount+s.Space.DisklessShardCount > 0 {
 		headline += ", uploads refused"
 	}
 	t.printLine("Health   %s", strings.ToUpper(headline))
 	if s.Health != adminapi.HealthUninitialized {
 		var shardCounts []string
 		for _, health := range adminapi.ListHealthValues() {
-			if count := s.ShardCounts[health]; count > 0 {
+			count := s.ShardCounts[health]
+			if health == adminapi.HealthHealing && s.WaitingShardCount > 0 {
+				count, shardCounts = count-s.WaitingShardCount, append(shardCounts, formatCount(s.WaitingShardCount)+" waiting")
+			}
+			if count > 0 {
 				shardCounts = append(shardCounts, fmt.Sprintf("%s %s", formatCount(count), formatHealth(health)))
 			}
 		}
@@ -162,7 +169,11 @@ func printGroups(t *terminal, groups []adminapi.GroupStatus, maxCount int) {
 			}
 			names = append(names, name)
 		}
-		return []any{group.Group, formatHealth(group.Health), strings.Join(names, " "), group.Reason}
+		health := formatHealth(group.Health)
+		if group.IsWaiting {
+			health = "waiting"
+		}
+		return []any{group.Group, health, strings.Join(names, " "), group.Reason}
 	})
 	if len(groups) > maxCount {
 		t.printLine("... and %s more", formatCount(len(groups)-maxCount))

@@ -51,7 +51,10 @@ func printUsage(t *terminal, s *adminapi.Summary) {
 			markPartial(formatBytes(usage.OrphanedBytes), usage.IsPartial), formatCount(usage.OrphanedObjectCount))
 	}
 	if space := s.Space; space.CapacityBytes > 0 {
-		t.printLine("Space    %s", markPartial(fmt.Sprintf("%.0f%% of %s used, %s of uploads fit with every copy",
-			100*(1-float64(space.FreeBytes)/float64(space.CapacityBytes)), formatBytes(space.CapacityBytes), formatBytes(space.UploadBytes)), space.IsPartial))
+		text := fmt.Sprintf("%.0f%% of %s used, %s of uploads fit with every copy", 100*space.GetUsedFraction(), formatBytes(space.CapacityBytes), formatBytes(space.UploadBytes))
+		if space.TwoCopyUploadBytes > 0 {
+			text += "; uploads succeed with two copies, of which " + formatBytes(space.TwoCopyUploadBytes) + " fit"
+		}
+		t.printLine("Space    %s", markPartial(text, space.IsPartial))
 	}
 }

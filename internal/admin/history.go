@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -28,12 +29,36 @@ type historyRequest struct {
 func (s *Server) recordHistory() {
 	for delay := time.Duration(0); async.Sleep(s.lifetime, delay); {
 		state := history.State{Map: s.config.Control.GetMap(), Disks: s.describeDisks()}
+		s.describeGroups(&state)
 		var err error
 		if state.Counters, err = history.ReadCounters(s.config.Activity); err == nil {
 			s.history.Record(s.config.Clock.Now(), state)
 		}
 		now := s.config.Clock.Now()
 		delay = now.Truncate(history.TickInterval).Add(history.TickInterval).Sub(now)
+	}
+}
+
+// describeGroups sets the fields of state that come from the node's replicas. It reads no disk and sends no message.
+func (s *Server) describeGroups(state *history.State) {
+	if s.config.Host == nil || state.Map == nil {
+		return
+	}
+	isAbsent := func(voter cluster.ReplicaID) bool {
+		return state.Map.IsGone(voter.Node()) || s.config.Endpoint.IsSuspected(voter.Node())
+	}
+	for _, group := range s.config.Host.ListGroups() {
+		status := group.GetStatus()
+		if group.ID() == cluster.ControlGroup {
+			state.LacksControlLeader = status.Membership.IsVoter(status.ID) && (status.Leader == 0 || isAbsent(status.Leader))
+			continue
+		}
+		present := slices.DeleteFunc(slices.Clone(status.Membership.Voters), isAbsent)
+		// A learner counts the bodies that it lacks itself.
+		absentCount := len(status.Membership.Voters) - len(present) - len(status.Membership.Learners)
+		if absentCount > 0 && (status.IsLeader || status.Leader == 0 && len(present) > 0 && present[0] == status.ID) {
+			state.AbsentBodies += int64(absentCount) * s.config.Replicas.OpenShard(group).GetShardState().ChunkCount
+		}
 	}
 }
 
@@ -86,10 +111,22 @@ func (s *Server) buildHistory(ctx context.Context, period history.Range) *histor
 		tickCounts, _ := observer.CallNodes(ctx, s.observer, m, nodes, observer.LimitCalls(ctx, observer.ReportTimeout, mergeReport))
 		return tickCounts
 	}
-	if tickCounts := mergeReports(observer.ListPresentNodes(m), &historyRequest{Range: period}); len(tickCounts) > 0 {
-		// The node that has run longest has seen the most changes of the map.
-		oldest := slices.MaxFunc(slices.Sorted(maps.Keys(tickCounts)), func(a, b cluster.NodeID) int { return int(tickCounts[a] - tickCounts[b]) })
-		mergeReports([]cluster.NodeID{oldest}, &historyRequest{})
-	}
+	tickCounts := mergeReports(observer.ListPresentNodes(m), &historyRequest{Range: period})
+	mergeReports(selectMapWitnesses(m, tickCounts), &historyRequest{})
 	return merger.BuildDocument()
+}
+
+// selectMapWitnesses returns the nodes to ask for the changes of the map. Those that have run longest have seen the most,
+// but a node misses its own absence and that of its zone.
+func selectMapWitnesses(m *cluster.Map, tickCounts map[cluster.NodeID]int64) (witnesses []cluster.NodeID) {
+	const minWitnessCount, maxWitnessCount = 3, 8
+	hasWitness := map[string]bool{}
+	for _, node := range slices.SortedFunc(maps.Keys(tickCounts), func(a, b cluster.NodeID) int {
+		return cmp.Or(cmp.Compare(tickCounts[b], tickCounts[a]), cmp.Compare(a, b))
+	}) {
+		if zone := m.Nodes[node].Zone; len(witnesses) < minWitnessCount || !hasWitness[zone] && len(witnesses) < maxWitnessCount {
+			witnesses, hasWitness[zone] = append(witnesses, node), true
+		}
+	}
+	return witnesses
 }

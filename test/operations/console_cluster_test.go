@@ -147,6 +147,7 @@ func TestConsoleShowsTwoCopiesAndNamesSilentNodes(t *testing.T) {
 	f.waitForText("#nodes", "node3zone3active, not answering6")
 	f.waitForText("#health .at_risk", "degraded, not rebuilding")
 	f.waitForText("#problems code", "kavrel node remove node3")
+	require.Regexp(t, `(?s)HEALING WAITS FOR ABSENT NODES\n.*Shards   2 healed, 6 waiting\n.* waiting .* node3 does not answer`, f.runCommand("status"))
 	f.waitFor("!/`|dial tcp/.test(document.querySelector('#problems').textContent)")
 	f.saveScreenshot("two-copies")
 
@@ -231,6 +232,51 @@ func TestConsoleLookupShowsCorruptionAndEndsWhenTheShardFails(t *testing.T) {
 	})
 }
 
+func TestConsoleKeepsALookupThatHasFoundTheFault(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 1, nil)
+	f.runCommand("config", "set", "scrub-rate", "0")
+	require.NoError(t, f.WaitHealed(t.Context(), waitTimeout))
+	for _, node := range f.ListNodes() {
+		requireResult(node.CorruptBodies(rand.New(rand.NewPCG(1, 1)), 30*consoleObjectCount))(t)
+	}
+	f.typeText("#lookup [name=bucket]", bucketName)
+	f.typeText("#lookup [name=key]", "key0")
+	f.pressKey("Enter")
+	f.waitForText("#health", "lost")
+	f.waitForText("#location", "Shard 0 is lost")
+	f.waitForText("#copies", "node2")
+}
+
+func TestConsoleShowsUploadsThatSucceedWithTwoCopies(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 1, nil)
+	node := f.GetNode(2)
+	node.ExtraFlags = []string{"--reserve", "1PiB"}
+	require.NoError(t, errors.Join(f.WaitHealed(t.Context(), waitTimeout), node.Stop(), node.Start(t.Context())))
+	f.waitForText("#figures", "with only two copies")
+	require.NoError(t, f.putObject("accepted"))
+	require.Contains(t, f.runCommand("status"), "0 B of uploads fit with every copy; uploads succeed with two copies")
+}
+
+func TestConsoleHistoryShowsAnAbsenceAndAnOutageOfTheControlGroup(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 2, nil)
+	const fetchHistory = `fetch("console/history?range=1h").then((r) => r.json()).then((d) => window.recorded = d), `
+	f.waitFor(fetchHistory + "window.recorded?.points.some((p) => p.requests > 0 && p.nodeCount === 3)")
+	f.GetNode(2).Pause()
+	f.waitFor(fetchHistory + fmt.Sprintf("window.recorded.points.some((p) => p.missing >= %d)", consoleObjectCount))
+	f.waitForText("#events", "node2 counts as down")
+	f.GetNode(1).Pause()
+	f.waitForText("#events", "The control group has no leader that node0 can reach")
+	f.GetNode(1).Resume()
+	f.GetNode(2).Resume()
+	f.waitForText("#events", "node0 has a leader of the control group again")
+	f.waitForText("#events", "node2 recorded nothing for")
+	f.resize(1280, 1500)
+	f.saveScreenshot("outage")
+}
+
 func TestConsoleDoesNotDenyTheLossOfAWipedShard(t *testing.T) {
 	t.Parallel()
 	f := startConsoleFixture(t, 8, 8, nil)
@@ -262,6 +308,7 @@ func TestConsoleDoesNotDenyTheLossOfAWipedShard(t *testing.T) {
 	f.waitForText("#problems", "which no absent node can restore")
 	f.waitForText("#figures", "Nodes answering8 / 8")
 	f.waitForText("#figures", "Lost chunksunknown")
+	f.waitForText("#nodes", "former "+hosts[0].Name)
 	f.waitFor("!document.querySelector('#problems').textContent.includes('Start ')")
 	f.saveScreenshot("wiped-shard")
 	require.Contains(t, f.runCommand("status"), "an unknown number lost")
@@ -365,6 +412,8 @@ func TestConsoleShowsARebuildAfterAReload(t *testing.T) {
 		f.waitForText("#events", text)
 	}
 	f.waitForText("#coverage", " of 3 nodes")
+	f.waitFor(`import("./assets/history.js").then((m) => window.partial = m.selectSamples([], Date.now(), 3).samples.filter((sample) => sample.nodeCount < 3)),
+		window.partial?.length > 0 && window.partial.every((sample) => sample.isPartial && !Object.values(sample).includes(0))`)
 	f.openURL("https://" + f.GetNode(0).AdminAddress)
 	f.waitForText("#events", "node2 fetched")
 	f.resize(1280, 1300)

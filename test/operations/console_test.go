@@ -114,6 +114,22 @@ func makeLargeStatus(nodeCount, shardCount int) *adminapi.Status {
 	return status
 }
 
+func TestConsoleShowsDisklessAndWaitingShardsAndTheShareOfDF(t *testing.T) {
+	t.Parallel()
+	b, status := startBrowser(t), makeLargeStatus(3, 1)
+	status.Space = adminapi.SpaceSummary{CapacityBytes: 1000, UsedBytes: 100, FreeBytes: 300, DisklessShardCount: 1}
+	status.Nodes[0].Disks = []adminapi.DiskStatus{{IsInService: true, CapacityBytes: 1000, UsedBytes: 100, FreeBytes: 300}}
+	status.Shards[0].Health, status.Shards[0].IsWaiting, status.Shards[0].IsDiskless = adminapi.HealthHealing, true, true
+	_, url := serveConsole(t, status)
+	b.logIn(url, "root", "secret")
+	b.waitForText("#health .unavailable", "uploads refused")
+	for _, selector := range []string{"#figures", "#nodes", "#disks"} {
+		b.waitForText(selector, "25%")
+	}
+	b.tapElement("#shard-map", 5, 5)
+	b.waitForText("#shard-selection", "Shard 0 is waiting. It refuses uploads for lack of body disks.")
+}
+
 func TestConsoleShows1000Nodes(t *testing.T) {
 	t.Parallel()
 	b := openLargeConsole(t, 1000, 8000)
@@ -189,9 +205,9 @@ func TestConsoleRanksDisksAndShowsBlockingProblems(t *testing.T) {
 			})
 		}
 	}
-	status.Nodes[250].Disks[7].UsedBytes = 75 << 30
+	status.Nodes[250].Disks[7].UsedBytes, status.Nodes[250].Disks[7].FreeBytes = 75<<30, 25<<30
 	status.Nodes[280].Disks[1] = adminapi.DiskStatus{Directory: markupText, State: "failed", Error: markupText}
-	status.Health, status.IsHealed, status.Space = adminapi.HealthHealed, true, adminapi.SpaceSummary{CapacityBytes: 126 << 30, FreeBytes: 115 << 30}
+	status.Health, status.IsHealed, status.Space = adminapi.HealthHealed, true, adminapi.SpaceSummary{CapacityBytes: 126 << 30, UsedBytes: 11 << 30, FreeBytes: 115 << 30}
 	for _, code := range []string{"upgrade_pending", "excluded", "unproven_writes"} {
 		status.Problems = append(status.Problems, adminapi.Problem{Code: code, Action: "Run `kavrel " + markupText + "`."})
 	}

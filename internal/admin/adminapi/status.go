@@ -68,6 +68,8 @@ type Summary struct {
 	ShardCount         int `json:"shard_count"`
 	// ShardCounts has the number of shards for each Health that occurs.
 	ShardCounts map[Health]int `json:"shard_counts"`
+	// WaitingShardCount is the number of the healing shards that have GroupStatus.IsWaiting.
+	WaitingShardCount int `json:"waiting_shard_count,omitempty"`
 	// MovingShardCount is the number of shards with a planned move or a retiring member.
 	MovingShardCount int `json:"moving_shard_count"`
 	// ObjectCount, ChunkCount and LogicalBytes count each shard once, however many copies it has.
@@ -242,6 +244,10 @@ type GroupStatus struct {
 	Replicas []ReplicaStatus `json:"replicas"`
 	// IsFull is set only in Status.Shards. It means that the shard refuses uploads for lack of space.
 	IsFull bool `json:"full,omitempty"`
+	// IsDiskless is set likewise, and means that the shard refuses uploads for lack of body disks in service.
+	IsDiskless bool `json:"diskless,omitempty"`
+	// IsWaiting qualifies HealthHealing: a voter is absent, and no replica is being rebuilt.
+	IsWaiting bool `json:"waiting,omitempty"`
 }
 
 // Role is a replica's part in its group's newest known configuration.

@@ -1,5 +1,7 @@
 package adminapi
 
+import "cmp"
+
 // BucketUsage covers a bucket's current and noncurrent versions, each once, however many copies it has.
 type BucketUsage struct {
 	ObjectCount int64 `json:"object_count"`
@@ -30,14 +32,27 @@ type UsageSummary struct {
 type SpaceSummary struct {
 	CapacityBytes int64 `json:"capacity_bytes"`
 	FreeBytes     int64 `json:"free_bytes"`
+	// UsedBytes, like FreeBytes, omits the space that is reserved for root.
+	UsedBytes int64 `json:"used_bytes"`
 	// AvailableBytes is the part of FreeBytes that uploads may take.
 	AvailableBytes int64 `json:"available_bytes"`
 	// UploadBytes is the size of the objects that fit into AvailableBytes with all their copies.
 	UploadBytes int64 `json:"upload_bytes"`
+	// TwoCopyUploadBytes is the size that fits with two copies. It is set only while UploadBytes is at most one chunk, and uploads succeed.
+	TwoCopyUploadBytes int64 `json:"two_copy_upload_bytes,omitempty"`
 	// FullShardCount is the number of shards that refuse uploads for lack of space.
 	FullShardCount int `json:"full_shard_count"`
+	// DisklessShardCount is the number of shards that refuse uploads for lack of body disks in service.
+	DisklessShardCount int `json:"diskless_shard_count,omitempty"`
 	// IsPartial means that some storage node did not answer.
 	IsPartial bool `json:"partial"`
+}
+
+// GetUsedFraction returns the share that df shows.
+func (s SpaceSummary) GetUsedFraction() float64 {
+	// An earlier release reports no UsedBytes.
+	usedBytes := cmp.Or(s.UsedBytes, s.CapacityBytes-s.FreeBytes)
+	return float64(usedBytes) / float64(max(usedBytes+s.FreeBytes, 1))
 }
 
 // RedundancySummary describes the shards that lack a copy.

@@ -49,6 +49,7 @@ func sumSpace(nodes []adminapi.NodeStatus) (space adminapi.SpaceSummary) {
 			nodeCount := max(nodeCounts[id], 1)
 			space.CapacityBytes += disk.CapacityBytes / nodeCount
 			space.FreeBytes += disk.FreeBytes / nodeCount
+			space.UsedBytes += disk.UsedBytes / nodeCount
 			availableBytes += getAvailableBytes(disk) / nodeCount
 		}
 		if space.AvailableBytes += availableBytes; len(node.Disks) > 0 {
@@ -60,14 +61,21 @@ func sumSpace(nodes []adminapi.NodeStatus) (space adminapi.SpaceSummary) {
 	if len(domains) < placement.ShardVoterCount {
 		domains = bytesByNode
 	}
-	// Each domain holds at most one copy, so the others must hold the remaining copies.
-	sizes, remainingBytes := slices.Sorted(maps.Values(domains)), space.AvailableBytes
-	space.UploadBytes = remainingBytes
-	for copyCount := min(placement.ShardVoterCount, len(sizes)); copyCount > 0; copyCount-- {
-		space.UploadBytes = min(space.UploadBytes, remainingBytes/int64(copyCount))
-		sizes, remainingBytes = sizes[:len(sizes)-1], remainingBytes-sizes[len(sizes)-1]
-	}
+	sizes := slices.Sorted(maps.Values(domains))
+	space.UploadBytes = computeUploadBytes(sizes, space.AvailableBytes, placement.ShardVoterCount)
+	space.TwoCopyUploadBytes = computeUploadBytes(sizes, space.AvailableBytes, 2)
 	return space
+}
+
+// computeUploadBytes returns the size that fits with copyCount copies into domains of the ascending sizes, whose sum is totalBytes.
+func computeUploadBytes(sizes []int64, totalBytes int64, copyCount int) int64 {
+	uploadBytes := totalBytes
+	// Each domain holds at most one copy, so the others must hold the remaining copies.
+	for copyCount = min(copyCount, len(sizes)); copyCount > 0; copyCount-- {
+		uploadBytes = min(uploadBytes, totalBytes/int64(copyCount))
+		sizes, totalBytes = sizes[:len(sizes)-1], totalBytes-sizes[len(sizes)-1]
+	}
+	return uploadBytes
 }
 
 func lacksMetadataSpace(report *NodeReport) bool {
@@ -88,10 +96,10 @@ func (o *Observation) isFull(report *NodeReport) bool {
 }
 
 // addDisklessShards adds the problem of the shards whose quorum needs a node without a body disk in service.
-func (o *Observation) addDisklessShards(list *problemList, nodes []adminapi.NodeStatus, shards []*Group) {
+func (o *Observation) addDisklessShards(list *problemList, status *adminapi.Status, shards []*Group) {
 	isDiskless := func(report *NodeReport) bool { return len(report.Disks) > 0 && !hasDiskInService(report) }
 	var nodeNames, shardNames []string
-	for _, node := range nodes {
+	for _, node := range status.Nodes {
 		if isDiskless(&NodeReport{Disks: node.Disks}) {
 			nodeNames = append(nodeNames, node.Name)
 		}
@@ -100,22 +108,32 @@ func (o *Observation) addDisklessShards(list *problemList, nodes []adminapi.Node
 		return
 	}
 	hasDisk := func(report *replica.Report) bool { return !isDiskless(o.Reports[report.ID.Node()]) }
-	for _, shard := range shards {
+	for index, shard := range shards {
 		if shard.hasAnsweringMajority() && !shard.Membership.HasQuorum(shard.listMembers(hasDisk)) {
-			shardNames = append(shardNames, shard.ID.String())
+			shardNames, status.Shards[index].IsDiskless = append(shardNames, shard.ID.String()), true
 		}
 	}
-	if len(shardNames) > 0 {
+	if status.Space.DisklessShardCount = len(shardNames); len(shardNames) > 0 {
 		list.add(adminapi.SeverityCritical, "no_body_disk",
 			fmt.Sprintf("Uploads get status 503 in %s, and so can reads, because no body disk is in service on %s.", describeShards(shardNames), summarizeNames(nodeNames)),
 			"Mount those disks writable. That needs no restart.")
 	}
 }
 
-// addSpace sets status.Space and adds the problem of the shards whose quorum needs a full node.
+// addSpace sets status.Space and adds the problems of the shards that refuse uploads.
 func (o *Observation) addSpace(list *problemList, status *adminapi.Status, shards []*Group) {
-	var fullNodes, fullShards []string
 	status.Space = sumSpace(status.Nodes)
+	o.addDisklessShards(list, status, shards)
+	o.addFullShards(list, status, shards)
+	acceptsUploads := func(shard adminapi.GroupStatus) bool { return !shard.IsFull && !shard.IsDiskless }
+	if space := &status.Space; space.UploadBytes > int64(o.Map.ChunkSize) || space.TwoCopyUploadBytes <= space.UploadBytes || !slices.ContainsFunc(status.Shards, acceptsUploads) {
+		space.TwoCopyUploadBytes = 0
+	}
+}
+
+// addFullShards adds the problem of the shards whose quorum needs a full node.
+func (o *Observation) addFullShards(list *problemList, status *adminapi.Status, shards []*Group) {
+	var fullNodes, fullShards []string
 	space := &status.Space
 	for _, node := range status.Nodes {
 		space.IsPartial = space.IsPartial || !node.IsAnswering && !node.IsGatewayOnly && node.Error != goneNodeError
@@ -123,7 +141,7 @@ func (o *Observation) addSpace(list *problemList, status *adminapi.Status, shard
 			fullNodes = append(fullNodes, node.Name)
 		}
 	}
-	if o.addDisklessShards(list, status.Nodes, shards); len(fullNodes) == 0 {
+	if len(fullNodes) == 0 {
 		return
 	}
 	hasSpace := func(report *replica.Report) bool { return !o.isFull(o.Reports[report.ID.Node()]) }

@@ -13,7 +13,7 @@ func (g *Group) BuildCheckedStatus(states [][]adminapi.CopyState) adminapi.Group
 	status := g.BuildStatus()
 	for _, copies := range states {
 		if health, reason := g.getChunkHealth(copies); health.Compare(status.Health) > 0 {
-			status.Health, status.Reason = health, "a chunk of this object "+reason
+			status.Health, status.Reason, status.IsWaiting = health, "a chunk of this object "+reason, false
 		}
 	}
 	return status

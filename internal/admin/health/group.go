@@ -282,7 +282,17 @@ func (g *Group) BuildStatus() adminapi.GroupStatus {
 		status.Replicas = append(status.Replicas, row)
 	}
 	g.addFragmentStatus(&status)
+	status.IsWaiting = status.Health == adminapi.HealthHealing && g.isWaitingForVoter()
 	return status
+}
+
+// isWaitingForVoter reports whether the placement still has a node that does not answer, and each other one has a complete replica.
+func (g *Group) isWaitingForVoter() bool {
+	isAbsent := func(node cluster.NodeID) bool { return g.observation.Reports[node] == nil }
+	return slices.ContainsFunc(g.Placement.Nodes, isAbsent) && !slices.ContainsFunc(g.Placement.Nodes, func(node cluster.NodeID) bool {
+		report := g.GetReport(g.Membership.FindMember(node))
+		return !isAbsent(node) && (report == nil || !report.IsComplete)
+	})
 }
 
 func (g *Group) getRole(member cluster.ReplicaID) adminapi.Role {

@@ -85,16 +85,18 @@ func (o *Observation) extrapolateRepairSeconds(groups []*Group) float64 {
 	return seconds
 }
 
-// estimateRepairSeconds returns the expected duration of all backfill, or zero if no node has a rate or one is stalled.
+// estimateRepairSeconds returns the expected duration of all backfill, or zero if no node has a rate, or one is stalled or has long had none.
 // journal/repair-estimate.md has the measurements.
 func (o *Observation) estimateRepairSeconds(groups []*Group) float64 {
 	backlogs := sumBacklogs(groups)
 	var totalBytes, totalRate, slowestSeconds float64
 	for node, backlog := range backlogs {
-		if backlog.isStalled {
+		// A node counts a batch only at its end, so the wait for its first one says nothing about its rate.
+		status := &o.Reports[node].Repair
+		if backlog.isStalled || status.BytesPerSecond < 1 && status.SampleDuration > reliableSampleDuration {
 			return 0
 		}
-		totalBytes, totalRate = totalBytes+float64(backlog.byteCount), totalRate+o.Reports[node].Repair.BytesPerSecond
+		totalBytes, totalRate = totalBytes+float64(backlog.byteCount), totalRate+status.BytesPerSecond
 	}
 	if totalRate < 1 {
 		return 0

@@ -84,6 +84,9 @@ func addGroup(status *adminapi.Status, group *Group) {
 	}
 	status.Shards = append(status.Shards, row)
 	status.ShardCounts[row.Health]++
+	if row.IsWaiting {
+		status.WaitingShardCount++
+	}
 	if row.IsMoving {
 		status.MovingShardCount++
 	}

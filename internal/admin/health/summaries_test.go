@@ -27,7 +27,7 @@ func TestUploadsAreRefusedOnceAQuorumNeedsAFullNode(t *testing.T) {
 	for node, freeBytes := range map[cluster.NodeID]int64{1: 340, 2: 500, 3: 500} {
 		f.Reports[node].Disks = []adminapi.DiskStatus{{IsInService: true, CapacityBytes: 1000, FreeBytes: freeBytes, ReservedBytes: 300}, {FreeBytes: 900}}
 	}
-	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 3000, FreeBytes: 1340, AvailableBytes: 440, UploadBytes: 40}, f.BuildStatus("").Space)
+	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 3000, FreeBytes: 1340, AvailableBytes: 440, UploadBytes: 40, TwoCopyUploadBytes: 220}, f.BuildStatus("").Space)
 
 	f.Reports[2].MetadataVolume = &adminapi.MetadataVolume{Level: "low"}
 	require.Contains(t, f.getMessage(t, "uploads_refused"), "in 1 shard (0), for lack of space on node1, node2.")
@@ -44,6 +44,33 @@ func TestUnmountedDisksAreNotReportedAsFull(t *testing.T) {
 	require.Contains(t, f.getMessage(t, "no_body_disk"), "in 1 shard (0), and so can reads, because no body disk is in service on node1, node2.")
 	require.NotContains(t, listCodes(f.BuildStatus("")), "uploads_refused")
 	require.False(t, f.BuildStatus("").Nodes[0].IsFull)
+	require.Equal(t, 1, f.BuildStatus("").Space.DisklessShardCount)
+	require.True(t, f.BuildStatus("").Shards[0].IsDiskless)
+}
+
+func TestUsedFractionOmitsTheSpaceReservedForRoot(t *testing.T) {
+	f := newFixture(7, 1)
+	f.Reports[1].Disks = []adminapi.DiskStatus{{IsInService: true, CapacityBytes: 1000, UsedBytes: 100, FreeBytes: 300}}
+	require.InDelta(t, 0.25, f.BuildStatus("").Space.GetUsedFraction(), 0.001)
+}
+
+func TestShardWaitsUntilItsRebuildHasATarget(t *testing.T) {
+	f := newFixture(7, 1)
+	f.modify(loseBodies, 3)
+	require.Zero(t, f.BuildStatus("").WaitingShardCount)
+	f.silence(transport.ErrUnreachable, 3)
+	require.Equal(t, 1, f.BuildStatus("").WaitingShardCount)
+	f.retarget(cluster.MoveRebuild, 1, 2, 4)
+	require.Zero(t, f.BuildStatus("").WaitingShardCount)
+}
+
+func TestNoEstimateRestsOnANodeThatHasFinishedNoBatch(t *testing.T) {
+	f := newFixture(7, 1)
+	f.modify(loseBodies, 2, 3)
+	f.Reports[2].Repair.BytesPerSecond, f.Reports[3].Repair.SampleDuration = 1000, time.Second
+	require.Positive(t, f.BuildStatus("").Repair.EstimatedSeconds)
+	f.Reports[3].Repair.SampleDuration = 30 * time.Second
+	require.Zero(t, f.BuildStatus("").Repair.EstimatedSeconds)
 }
 
 func TestSpaceCountsEachFileSystemOnce(t *testing.T) {

@@ -23,6 +23,18 @@ type Event struct {
 	UnixMilli int64  `cbor:"1,keyasint,omitempty" json:"unix_milli"`
 	Message   string `cbor:"2,keyasint,omitempty" json:"message"`
 	IsWarning bool   `cbor:"3,keyasint,omitempty" json:"warning"`
+	// A change of the map follows AfterMapVersion, and is part of MapVersion.
+	AfterMapVersion uint64 `cbor:"180,keyasint,omitempty" json:"-" since:"5"`
+	MapVersion      uint64 `cbor:"181,keyasint,omitempty" json:"-" since:"5"`
+}
+
+// isSameChange reports whether two nodes have recorded one change of the map as e and other.
+// It needs their times only below cluster.Version5, because a node that was cut off records a change late.
+func (e Event) isSameChange(other Event) bool {
+	if e.MapVersion == 0 || other.MapVersion == 0 {
+		return e.Message == other.Message && max(e.UnixMilli-other.UnixMilli, other.UnixMilli-e.UnixMilli) < 2*TickInterval.Milliseconds()
+	}
+	return e.Message == other.Message && min(e.AfterMapVersion, e.MapVersion-1) < other.MapVersion && min(other.AfterMapVersion, other.MapVersion-1) < e.MapVersion
 }
 
 // State is what a node knows at one time.
@@ -32,6 +44,10 @@ type State struct {
 	Map *cluster.Map
 	// Disks is keyed by directory.
 	Disks map[string]Disk
+	// AbsentBodies counts the copies that belong on absent voters. Only one voter of each shard counts them.
+	AbsentBodies int64
+	// LacksControlLeader means that the node is a control voter, and knows no leader. No map can record that.
+	LacksControlLeader bool
 }
 
 // Disk is the part of a body disk's status whose changes are events.
@@ -46,7 +62,7 @@ func appendEvent(events []Event, maxCount int, event Event) []Event {
 }
 
 func (r *Recorder) addNodeEvent(now time.Time, isWarning bool, format string, values ...any) {
-	r.nodeEvents = appendEvent(r.nodeEvents, maxNodeEventCount, Event{now.UnixMilli(), fmt.Sprintf(format, values...), isWarning})
+	r.nodeEvents = appendEvent(r.nodeEvents, maxNodeEventCount, Event{UnixMilli: now.UnixMilli(), Message: fmt.Sprintf(format, values...), IsWarning: isWarning})
 }
 
 // recordRepair reports a repair once a tick has passed without a fetch, so continual small ones are one event.
@@ -55,6 +71,22 @@ func (r *Recorder) recordRepair(sample Sample) {
 	if r.repairedBytes > 0 && sample.RepairedBytes == 0 && sample.Millis >= TickInterval.Milliseconds()/2 {
 		r.addNodeEvent(r.previousTime, false, "%s fetched %s of missing bodies.", r.name, humanize.IBytes(uint64(r.repairedBytes)))
 		r.repairedBytes = 0
+	}
+}
+
+// recordOutages reports what the map cannot, because the control group may have had no majority meanwhile.
+func (r *Recorder) recordOutages(now time.Time, state State) {
+	if elapsed := now.Round(0).Sub(r.previousTime); elapsed >= 2*TickInterval && r.tickCount > 0 {
+		r.addNodeEvent(now, true, "%s recorded nothing for %s: it was suspended, or its clock jumped.", r.name, elapsed.Round(time.Second))
+	}
+	// The first tick precedes the election that follows a start.
+	switch lacksLeader := state.LacksControlLeader && r.tickCount > 0; {
+	case lacksLeader && !r.lacksControlLeader:
+		r.lacksControlLeader = true
+		r.addNodeEvent(now, true, "The control group has no leader that %s can reach.", r.name)
+	case !lacksLeader && r.lacksControlLeader:
+		r.lacksControlLeader = false
+		r.addNodeEvent(now, false, "%s has a leader of the control group again.", r.name)
 	}
 }
 
@@ -78,7 +110,9 @@ func (r *Recorder) recordMap(now time.Time, after *cluster.Map) {
 		return
 	}
 	addEvent := func(message string, isWarning bool) {
-		r.clusterEvents = appendEvent(r.clusterEvents, maxEventCount, Event{now.UnixMilli(), message, isWarning})
+		r.clusterEvents = appendEvent(r.clusterEvents, maxEventCount, Event{
+			UnixMilli: now.UnixMilli(), Message: message, IsWarning: isWarning, AfterMapVersion: before.Version, MapVersion: after.Version,
+		})
 	}
 	// A wiped incarnation precedes the one that replaces it.
 	var joinedNames []string
@@ -133,11 +167,11 @@ func describeNodeChange(before, after *cluster.Node) (change string, isWarning b
 	case after.State == cluster.NodeGone && after.IsRemoved:
 		return "was removed", false
 	case after.State == cluster.NodeGone:
-		return "lost its data, so its replicas are rebuilt", true
+		return "lost its data", true
 	case after.State == cluster.NodeLost && before.State != cluster.NodeLost:
 		return "was absent for too long, and counts as lost", true
 	case after.IsDown && !before.IsDown:
-		return "went down", true
+		return "counts as down: it is unreachable, or has no usable disk", true
 	case !after.IsDown && before.IsDown:
 		return "is back", false
 	case after.IsDrainRequested && !before.IsDrainRequested:

@@ -113,7 +113,7 @@ func TestEventsAreOrderedAndBounded(t *testing.T) {
 	}
 	require.Equal(t, []string{
 		"Disk /d of node had 2 bad copies.", "Disk /d of node is full.", "a joined the cluster.",
-		"a lost its data, so its replicas are rebuilt.", "a went down.", "node started.",
+		"a lost its data.", "a counts as down: it is unreachable, or has no usable disk.", "node started.",
 	}, messages)
 
 	for index := range 2 * maxEventCount {
@@ -124,6 +124,49 @@ func TestEventsAreOrderedAndBounded(t *testing.T) {
 	require.Len(t, node.nodeEvents, maxNodeEventCount)
 	require.Len(t, node.clusterEvents, maxEventCount)
 	require.Len(t, mergeNodes("1d", node).Events, maxEventCount)
+}
+
+func listMessages(events []Event) (messages []string) {
+	for _, event := range events {
+		messages = append(messages, event.Message)
+	}
+	return messages
+}
+
+func TestMergeListsEachChangeOfTheMapOnceAtItsEarliestTime(t *testing.T) {
+	// In map version v, node "a" is in maintenance if v is even, and the cluster version rises at 5.
+	recordVersions := func(versions ...uint64) *Report {
+		node := newTestNode(startTime)
+		for _, version := range versions {
+			node.state.Map = &cluster.Map{Version: version, ClusterVersion: uint32(version / 5), Nodes: map[cluster.NodeID]*cluster.Node{1: {Name: "a", IsInMaintenance: version%2 == 0}}}
+			node.runTicks(t, 1, 1)
+		}
+		return node.BuildClusterReport(node.now)
+	}
+	cutOff, connected := recordVersions(1, 1, 1, 1, 1, 1, 1, 5), recordVersions(1, 2, 3, 4, 5, 5, 5, 5)
+	now := time.UnixMilli(connected.UnixMilli)
+	for _, reports := range [][]*Report{{cutOff, connected, connected}, {connected, cutOff}} {
+		merger := NewMerger(now, "5m")
+		for _, report := range reports {
+			merger.AddReport(report, now)
+		}
+		require.ElementsMatch(t, connected.Events, merger.BuildDocument().Events)
+	}
+	require.Len(t, connected.Events, 5)
+}
+
+func TestOutagesThatNoMapRecordsAreEvents(t *testing.T) {
+	node := newTestNode(startTime)
+	for _, lacksLeader := range []bool{true, false, true, true, false} {
+		node.state.LacksControlLeader = lacksLeader
+		node.runTicks(t, 1, 1)
+	}
+	node.now = node.now.Add(18 * time.Second)
+	node.runTicks(t, 2, 1)
+	require.Equal(t, []string{
+		"node started.", "The control group has no leader that node can reach.", "node has a leader of the control group again.",
+		"node recorded nothing for 28s: it was suspended, or its clock jumped.",
+	}, listMessages(node.nodeEvents))
 }
 
 func TestSeriesOfSplitsIsFewEvents(t *testing.T) {

@@ -78,9 +78,22 @@ func (m *Merger) AddReport(report *Report, receivedTime time.Time) {
 	}
 	// An offset below one tick is mostly the delay of the response, and would make the times differ at each refresh.
 	eventOffsetMillis := offsetMillis / TickInterval.Milliseconds() * TickInterval.Milliseconds()
+	// unmatched has the indexes of the events of earlier reports, each of which stands for at most one of this report.
+	var unmatched []int
+	for index := range m.events {
+		unmatched = append(unmatched, index)
+	}
 	for _, event := range slices.Backward(report.Events) {
 		event.UnixMilli += eventOffsetMillis
-		m.events = append(m.events, event)
+		position := slices.IndexFunc(unmatched, func(index int) bool { return event.isSameChange(m.events[index]) })
+		if position < 0 {
+			m.events = append(m.events, event)
+			continue
+		}
+		if known := &m.events[unmatched[position]]; event.UnixMilli < known.UnixMilli {
+			*known = event
+		}
+		unmatched = slices.Delete(unmatched, position, position+1)
 	}
 	slices.SortStableFunc(m.events, func(a, b Event) int { return cmp.Compare(b.UnixMilli, a.UnixMilli) })
 	m.events = m.events[:min(len(m.events), maxEventCount)]

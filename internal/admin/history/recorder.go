@@ -52,6 +52,8 @@ type Recorder struct {
 	nodeEvents, clusterEvents []Event
 	// repairedBytes counts since the repair in progress began, and is zero if there is none.
 	repairedBytes int64
+	// lacksControlLeader is what the latest event about the control group says.
+	lacksControlLeader bool
 }
 
 // NewRecorder returns the recorder of the named node, which starts at now.
@@ -66,6 +68,7 @@ func (r *Recorder) Record(now time.Time, state State) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	sample := subtractCounters(state.Counters, r.previous.Counters)
+	sample.MissingBodies += state.AbsentBodies
 	if sample.Millis = now.UnixMilli() - r.previousTime.UnixMilli(); sample.Millis > 0 && sample.Millis <= maxTickDuration.Milliseconds() {
 		for name, resolution := range resolutions {
 			sample.Slot = resolution.getSlot(now.UnixMilli() - sample.Millis/2)
@@ -73,6 +76,7 @@ func (r *Recorder) Record(now time.Time, state State) {
 		}
 	}
 	r.recordRepair(sample)
+	r.recordOutages(now, state)
 	r.recordDisks(now, state.Disks)
 	r.recordMap(now, state.Map)
 	r.previous, r.previousTime = state, now
@@ -101,7 +105,7 @@ func (r *Recorder) BuildReport(now time.Time, period Range) *Report {
 	}
 }
 
-// BuildClusterReport returns only the changes of the cluster map. Every node records those, so one such report suffices.
+// BuildClusterReport returns only the changes of the cluster map. A node misses those that were undone during its absence.
 func (r *Recorder) BuildClusterReport(now time.Time) *Report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -13,7 +13,7 @@ type Sample struct {
 	ReceivedBytes int64 `cbor:"5,keyasint,omitempty"`
 	SentBytes     int64 `cbor:"6,keyasint,omitempty"`
 	RepairedBytes int64 `cbor:"7,keyasint,omitempty"`
-	// MissingBodies is a node's highest backlog in the slot.
+	// MissingBodies is a node's highest sum of its backlog and State.AbsentBodies in the slot.
 	MissingBodies    int64     `cbor:"8,keyasint,omitempty"`
 	CommitDurations  histogram `cbor:"9,keyasint,omitempty"`
 	RequestDurations histogram `cbor:"10,keyasint,omitempty"`

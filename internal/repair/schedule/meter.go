@@ -10,6 +10,8 @@ const (
 	// Rates are averaged over the rebuild so far, within these bounds.
 	minAveragingTime = time.Second
 	maxAveragingTime = 30 * time.Second
+	// minAveragedJobCount extends that time. At a low rate a job takes as long, so it would hold one job or none.
+	minAveragedJobCount = 16
 	// rateLifetime is how long the rates outlast the last job, so that they bridge the pause between two passes.
 	rateLifetime = 2 * time.Second
 )
@@ -59,7 +61,7 @@ func (m *meter) endJob(now time.Time, bodyCount, byteCount int64) {
 func (m *meter) advance(now time.Time) {
 	averagingSeconds := min(max(now.Sub(m.startTime), minAveragingTime), maxAveragingTime).Seconds()
 	elapsedSeconds := now.Sub(m.updateTime).Seconds()
-	decay := math.Exp(-elapsedSeconds / averagingSeconds)
+	decay := math.Exp(-min(elapsedSeconds/averagingSeconds, 1.0/minAveragedJobCount))
 	m.updateTime, m.bodies, m.bytes, m.seconds = now, m.bodies*decay, m.bytes*decay, m.seconds*decay+elapsedSeconds
 }
 

@@ -40,6 +40,7 @@ type DiskStatus struct {
 	// Error is the cause of DiskFailed. In other states it is that of a read within statusLifetime, or empty.
 	Error string
 	// CapacityBytes, FreeBytes and UsedBytes describe the whole volume, which other programs may share.
+	// As in df, the space that is reserved for root is neither free nor used.
 	CapacityBytes, FreeBytes, UsedBytes int64
 	// ReservedBytes is the free space that client writes leave.
 	ReservedBytes int64
@@ -65,7 +66,7 @@ func (v *volume) getStatus() DiskStatus {
 	status := DiskStatus{
 		ID: v.getDiskID(), Directory: v.device.directory, State: DiskActive, IsStalled: v.device.isStalled(), WriteDuration: v.writeTimes.getMedian(),
 		CapacityBytes: v.usage.CapacityBytes, FreeBytes: v.usage.FreeBytes, DeviceNumber: v.usage.DeviceNumber,
-		UsedBytes: v.usage.CapacityBytes - v.usage.FreeBytes, ReservedBytes: v.usage.FreeBytes - v.getAvailableBytes(v.usage, ClassClient),
+		UsedBytes: v.usage.CapacityBytes - v.usage.FreeBytes - v.usage.PrivilegedBytes, ReservedBytes: v.usage.FreeBytes - v.getAvailableBytes(v.usage, ClassClient),
 		InodeCount: v.usage.InodeCount, FreeInodeCount: v.usage.FreeInodeCount,
 		LiveBytes: totals.liveBytes, OccupiedBytes: totals.occupiedBytes, BodyCount: totals.bodyCount, QuarantinedCount: totals.quarantinedCount,
 		BadCopyCount: v.badCopyCount.Load(),

@@ -64,6 +64,8 @@ type Usage struct {
 	CapacityBytes int64
 	// FreeBytes is the space available to this process.
 	FreeBytes int64
+	// PrivilegedBytes is the further free space that the file system reserves for root or for itself.
+	PrivilegedBytes int64
 	// InodeCount and FreeInodeCount are zero on a file system without a limit, such as Btrfs.
 	InodeCount, FreeInodeCount int64
 	// IsInMemory means that the volume is a tmpfs, which has neither a device queue nor extents.

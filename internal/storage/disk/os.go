@@ -58,7 +58,8 @@ func (OS) GetUsage(directory string) (Usage, error) {
 	blockSize := getBlockSize(&status)
 	return Usage{
 		CapacityBytes: int64(status.Blocks * blockSize), FreeBytes: int64(status.Bavail * blockSize),
-		InodeCount: int64(status.Files), FreeInodeCount: int64(status.Ffree), IsInMemory: isInMemory(&status),
+		PrivilegedBytes: max(int64(status.Bfree*blockSize)-int64(status.Bavail*blockSize), 0),
+		InodeCount:      int64(status.Files), FreeInodeCount: int64(status.Ffree), IsInMemory: isInMemory(&status),
 		DeviceNumber: uint64(fileStatus.Dev), //nolint:unconvert // Dev is an int32 on macOS.
 	}, err
 }

@@ -25,7 +25,7 @@ const errorMessages = { session: "", poll: "" };
 const formatPlotValue = (value) => (value < 10 ? String(Number(value.toPrecision(2))) : formatCount(value));
 
 function renderPlots() {
-  const timeline = selectSamples(samples, overview.unix_milli);
+  const timeline = selectSamples(samples, overview.unix_milli, overview.status.node_count);
   renderHistory(overview.status);
   drawPlot(getElement("request-latency-plot"), timeline, { p50: "requestP50", p99: "requestP99" }, formatSeconds);
   drawPlot(getElement("requests-plot"), timeline, { all: "requests", "5xx": "errors" }, (rate) => `${formatPlotValue(rate)}/s`);

@@ -5,7 +5,8 @@ const nearlyFullFraction = 0.9;
 // A disk is conspicuous if the used fraction of its volume exceeds the cluster's median by this much.
 const maxFractionAboveMedian = 0.25;
 
-const getUsedFraction = (disk) => (disk.capacity_bytes > 0 ? disk.used_bytes / disk.capacity_bytes : 0);
+// getUsedFraction takes a disk or the sum of all. Like df, it omits the space that is reserved for root.
+export const getUsedFraction = (disk) => (disk.used_bytes > 0 ? disk.used_bytes / (disk.used_bytes + disk.free_bytes) : 0);
 
 export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
 

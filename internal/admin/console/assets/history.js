@@ -23,12 +23,16 @@ export async function refreshHistory(intervalMillis) {
   }
 }
 
+// markPartialPoint flags a point that lacks some of nodeCount nodes. Its values are lower bounds, so a zero is unknown.
+const markPartialPoint = (point, nodeCount) =>
+  (point.nodeCount < nodeCount ? { ...Object.fromEntries(Object.entries(point).filter(([, value]) => value !== 0)), isPartial: true } : point);
+
 // selectSamples returns the samples to plot and their time axis. In the shortest range the page's own liveSamples,
 // which are finer, replace the points of the same time.
-export function selectSamples(liveSamples, now) {
+export function selectSamples(liveSamples, now, nodeCount) {
   const range = getRange();
   const { points = [], interval_millis: intervalMillis } = documents[range] ?? {};
-  const recorded = points.map((point, index) => ({ ...point, followsGap: index === 0 || point.time - points[index - 1].time > intervalMillis }));
+  const recorded = points.map((point, index) => ({ ...markPartialPoint(point, nodeCount), followsGap: index === 0 || point.time - points[index - 1].time > intervalMillis }));
   const startTime = now - rangeMillis[range];
   if (range !== "5m") return { samples: recorded.filter(({ time }) => time >= startTime), endTime: now, spanMillis: rangeMillis[range] };
   const isLive = ({ time }) => liveSamples.some((sample) => !sample.followsGap && sample.time <= time && time - sample.time < intervalMillis);
@@ -42,7 +46,7 @@ export function renderHistory(status) {
   const { points = [], events = [] } = documents[getRange()] ?? {};
   const minNodeCount = Math.min(...points.map((point) => point.nodeCount));
   updateText(getElement("coverage"), minNodeCount < status.node_count
-    ? `Some past points cover only ${formatCount(minNodeCount)} of ${formatCount(status.node_count)} nodes: a node has no history from before its start, or while it is absent.` : "");
+    ? `Dashed lines and gaps cover as few as ${formatCount(minNodeCount)} of ${formatCount(status.node_count)} nodes: a node has no history from before its start, or while it is absent.` : "");
   updateChildren(getElement("events"), events.map((event) => {
     const item = createElement("li", event.message, event.warning ? "warning" : "");
     const date = new Date(event.unix_milli);

@@ -1,10 +1,10 @@
 // The lookup of one object's shard and copies.
 import { describeFailure, fillTable, formatBytes, formatCount, formatHealth, getElement } from "./format.js";
-import { describeShard } from "./maps.js";
+import { cellStates, describeShard } from "./maps.js";
 
 let pendingLookup;
-// shownShardIndex is undefined while no result is shown. latestShards are those of the latest overview.
-let shownShardIndex;
+// shownShardIndex is undefined while no result is shown. shownHealth includes the checked copies. latestShards are those of the latest overview.
+let shownShardIndex, shownHealth;
 let latestShards = [];
 
 // clearLookup also cancels a lookup in progress, whose answer would replace message.
@@ -15,11 +15,11 @@ export function clearLookup(message = "") {
   getElement("copies").replaceChildren();
 }
 
-// clearOutdatedLookup removes the result if status shows a new fault of its shard.
+// clearOutdatedLookup removes the result if status shows a new fault of its shard that is worse than what the lookup has found.
 export function clearOutdatedLookup(status) {
   const [previous, current] = [latestShards[shownShardIndex], status.shards[shownShardIndex]];
   latestShards = status.shards;
-  if (current && current.health !== "healed" && current.health !== previous?.health) {
+  if (current && current.health !== previous?.health && cellStates.indexOf(current.health) < cellStates.indexOf(shownHealth)) {
     clearLookup(`Shard ${current.group} became ${formatHealth(current.health)} at ${new Date().toLocaleTimeString()}. Find the object again.`);
   }
 }
@@ -55,7 +55,7 @@ getElement("lookup").onsubmit = async (event) => {
     const result = await response.json();
     renderLocation(result);
     getElement("location").append(` Checked at ${new Date().toLocaleTimeString()}.`);
-    shownShardIndex = Number(result.shard.group);
+    [shownShardIndex, shownHealth] = [Number(result.shard.group), result.shard.health];
   } catch (error) {
     if (!signal.aborted) clearLookup(`The lookup failed: ${describeFailure(error)}`);
   }

@@ -4,7 +4,7 @@ import { createElement, formatCount, formatHealth, getElement, updateText } from
 import { drawGrid } from "./grid.js";
 
 // The colors of cells, worst first.
-export const cellStates = ["lost", "unavailable", "at_risk", "healing", "moving", "healed"];
+export const cellStates = ["lost", "unavailable", "at_risk", "waiting", "healing", "moving", "healed"];
 
 // Each is undefined, {nodeID} or {shardIndex}. The hovered cell is shown instead of the selected one.
 let selected, hovered;
@@ -16,7 +16,10 @@ export function getNodeState(node, hasDefectiveDisk) {
   return node.incoming_bodies > 0 || (node.state === "draining" && node.replica_count > 0) ? "moving" : "healed";
 }
 
-const getShardState = (shard) => (shard.health === "healed" && shard.moving ? "moving" : shard.health);
+const getShardState = (shard) => (shard.waiting ? "waiting" : shard.health === "healed" && shard.moving ? "moving" : shard.health);
+
+// A wiped node's former entry has the name of its successor.
+export const formatNodeName = (node) => (node.state === "gone" ? `former ${node.name}` : node.name);
 
 export const describeNodeState = (node) =>
   [node.safe_to_remove ? "drained, safe to stop and remove" : node.state, !node.answering && "not answering", node.metadata_disk_hung && "down", node.slow && "slow", node.full && "full",
@@ -24,13 +27,13 @@ export const describeNodeState = (node) =>
     .filter(Boolean).join(", ");
 
 const describeNode = (node) =>
-  `Node ${node.name} in zone ${node.zone}: ${describeNodeState(node)}; ${node.replica_count} replicas; ` +
+  `Node ${formatNodeName(node)} in zone ${node.zone}: ${describeNodeState(node)}; ${node.replica_count} replicas; ` +
   `${node.answering ? `${formatCount(node.missing_bodies)} missing bodies` : `no report from ${node.peer_address}`}.`;
 
 export function describeShard(shard) {
   const replicas = shard.replicas.map((replica) => `${replica.node} (${replica.answering && replica.node === shard.leader ? "leader" : replica.role})`);
   return `Shard ${shard.group} is ${formatHealth(getShardState(shard))}${shard.reason ? `: ${shard.reason}` : ""}. ` +
-    `${shard.full ? "It refuses uploads for lack of space. " : ""}Replicas: ${replicas.join(", ")}.`;
+    `${shard.full ? "It refuses uploads for lack of space. " : shard.diskless ? "It refuses uploads for lack of body disks. " : ""}Replicas: ${replicas.join(", ")}.`;
 }
 
 export function renderMaps(status) {
@@ -54,10 +57,10 @@ export function renderMaps(status) {
     },
   });
   drawGrid(getElement("node-map"),
-    nodes.map((node) => ({ state: getNodeState(node, nodesWithDefects.has(node)), label: node.name, section: node.zone, isDimmed: shownShard && !hasReplica(shownShard, node) })),
+    nodes.map((node) => ({ state: getNodeState(node, nodesWithDefects.has(node)), label: formatNodeName(node), section: node.zone, isDimmed: shownShard && !hasReplica(shownShard, node) })),
     nodeIndex, createHandlers((index) => ({ nodeID: nodes[index].id })));
   drawGrid(getElement("shard-map"),
-    status.shards.map((shard) => ({ state: shard.full ? "unavailable" : getShardState(shard), label: shard.group, isDimmed: shownNode && !hasReplica(shard, shownNode) })),
+    status.shards.map((shard) => ({ state: shard.full || shard.diskless ? "unavailable" : getShardState(shard), label: shard.group, isDimmed: shownNode && !hasReplica(shard, shownNode) })),
     shardIndex, createHandlers((index) => ({ shardIndex: index })));
   updateText(getElement("node-selection"), shownNode ? describeNode(shownNode) : "Select a node to see its shards.");
   updateText(getElement("shard-selection"), shownShard ? describeShard(shownShard) : "Select a shard to see its nodes.");

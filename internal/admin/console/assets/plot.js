@@ -4,11 +4,13 @@ import { formatSeconds, getColor, prepareCanvas } from "./format.js";
 export const plotWindowMillis = 5 * 60 * 1000;
 
 // splitAtGaps returns the runs of samples that have property, and no time without data between them.
+// A run also ends where isPartial changes, and the next one starts with its last sample.
 function splitAtGaps(samples, property) {
   const runs = [];
   samples.forEach((sample, index) => {
     if (sample[property] === undefined) return;
     if (sample.followsGap || samples[index - 1]?.[property] === undefined) runs.push([]);
+    else if (sample.isPartial !== samples[index - 1].isPartial) runs.push([samples[index - 1]]);
     runs.at(-1).push(sample);
   });
   return runs;
@@ -40,17 +42,18 @@ export function drawPlot(canvas, { samples, endTime, spanMillis }, series, forma
   let legendX = 0;
   const legends = Object.entries(series).map(([label, property], index) => {
     context.strokeStyle = context.fillStyle = getColor(`series-${index}`);
-    context.beginPath();
     for (const run of splitAtGaps(samples, property)) {
       const points = run.map((sample) => [
         right - ((endTime - sample.time) / spanMillis) * (right - left),
         bottom - (sample[property] / (maximum || 1)) * (bottom - top),
       ]);
+      context.setLineDash(run.at(-1).isPartial ? [3, 3] : []);
+      context.beginPath();
       // The offset makes a single sample visible.
       context.moveTo(points[0][0] - 1, points[0][1]);
       for (const point of points) context.lineTo(...point);
+      context.stroke();
     }
-    context.stroke();
     const legend = `${label} ${latest[property] === undefined ? "–" : formatValue(latest[property])}`;
     context.fillText(legend, legendX, 10);
     legendX += context.measureText(legend).width + 10;

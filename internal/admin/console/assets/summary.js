@@ -1,5 +1,5 @@
 // The health badge, the figures and the list of problems.
-import { describeDiskState, formatPercent, listDisks } from "./disks.js";
+import { describeDiskState, formatPercent, getUsedFraction, listDisks } from "./disks.js";
 import { listFeedFigures } from "./feeds.js";
 import { createElement, createProse, formatBytes, formatCount, formatHealth, formatSeconds, getElement, updateChildren, updateText } from "./format.js";
 
@@ -29,6 +29,19 @@ function buildCodingFigure(coding, isPartial) {
   return { label: "Coded data", value: formatBytes(coding.logical_bytes), isPartial, note: notes.filter(Boolean).join(", "), severity: spareCount <= 0 && "critical" };
 }
 
+const refusesUploads = (space) => space.full_shard_count > 0 || space.diskless_shard_count > 0;
+
+function buildSpaceFigure(space) {
+  const notes = [
+    space.two_copy_upload_bytes > 0 && "with only two copies",
+    space.capacity_bytes > 0 && `${formatPercent(getUsedFraction(space))} of ${formatBytes(space.capacity_bytes)} used`,
+  ];
+  return {
+    label: "Free for uploads", value: formatBytes(space.two_copy_upload_bytes ?? space.upload_bytes), isPartial: space.partial, note: notes.filter(Boolean).join(", "),
+    severity: refusesUploads(space) ? "critical" : space.two_copy_upload_bytes > 0 && "warning",
+  };
+}
+
 // listFigures returns objects of the form {label, value, note, isPartial, severity}.
 function listFigures(status) {
   const { repair, redundancy, space, moves } = status;
@@ -54,11 +67,7 @@ function listFigures(status) {
       note: status.usage?.unreleased_bytes > 0 && `${formatBytes(status.usage.unreleased_bytes)} deleted or unfinished`,
     },
     status.coding && buildCodingFigure(status.coding, isPartial),
-    {
-      label: "Free for uploads", value: formatBytes(space.upload_bytes), isPartial: space.partial,
-      note: space.capacity_bytes > 0 && `${formatPercent(1 - space.free_bytes / space.capacity_bytes)} of ${formatBytes(space.capacity_bytes)} used`,
-      severity: space.full_shard_count > 0 && "critical",
-    },
+    buildSpaceFigure(space),
     { label: "Missing bodies", value: formatCount(missingCount), isPartial, note: missingNotes.filter(Boolean).join(", "), severity: missingCount > 0 && "warning" },
     moves.running_count + moves.waiting_count > 0 && {
       label: "Moves", value: `${formatCount(moves.running_count)} running`,
@@ -89,7 +98,7 @@ function createHealthBadge({ health, repair, answering_node_count, node_count, p
 
 export function renderSummary(status) {
   const codes = new Set(status.problems.map((problem) => problem.code));
-  const blockingLabels = [status.space.full_shard_count > 0 && "uploads refused", ...[...codes].map((code) => blockingProblemLabels[code])].filter(Boolean);
+  const blockingLabels = [refusesUploads(status.space) && "uploads refused", ...[...codes].map((code) => blockingProblemLabels[code])].filter(Boolean);
   const badges = status.healed && blockingLabels.length > 0 ? [] : [createHealthBadge(status)];
   badges.push(...blockingLabels.map((label) => createElement("span", label, "badge unavailable")));
   if (codes.has("unproven_writes")) badges.push(createElement("span", "unproven writes", "badge at_risk"));

@@ -1,8 +1,8 @@
 // The tables of nodes, disks, buckets and access keys.
-import { describeDiskErrors, describeDiskState, formatPercent, listDisks } from "./disks.js";
+import { describeDiskErrors, describeDiskState, formatPercent, getUsedFraction, listDisks } from "./disks.js";
 import { renderFeeds } from "./feeds.js";
 import { createButton, createElement, fillTable, formatBytes, formatCount, formatDate, getElement } from "./format.js";
-import { cellStates, describeNodeState, getNodeState } from "./maps.js";
+import { cellStates, describeNodeState, formatNodeName, getNodeState } from "./maps.js";
 
 const sumDisks = (disks, property) => (disks ?? []).reduce((total, disk) => total + disk[property], 0);
 const selectDiskPerFileSystem = (disks) =>
@@ -48,7 +48,7 @@ export function renderTables({ status, buckets, keys }) {
   const getRank = (node) => cellStates.indexOf(getNodeState(node, worstDisks.get(node)?.severity));
   const requireAnswer = (getText) => (node) => (node.answering ? getText(node) : "–");
   fillFilteredTable("nodes", status.nodes.toSorted((a, b) => getRank(a) - getRank(b)), (node) => `${node.name} ${node.zone}`, {
-    Name: (node) => node.name,
+    Name: formatNodeName,
     Zone: (node) => node.zone,
     State: describeNodeState,
     Replicas: (node) => node.replica_count,
@@ -58,7 +58,7 @@ export function renderTables({ status, buckets, keys }) {
     Stored: requireAnswer((node) => formatBytes(sumDisks(node.disks, "live_bytes"))),
     Free: requireAnswer((node) => formatBytes(sumDisks(selectDiskPerFileSystem(node.disks), "free_bytes"))),
     "Fullest disk": requireAnswer((node) => {
-      const fractions = (node.disks ?? []).filter((disk) => disk.capacity_bytes > 0).map((disk) => disk.used_bytes / disk.capacity_bytes);
+      const fractions = (node.disks ?? []).filter((disk) => disk.capacity_bytes > 0).map(getUsedFraction);
       return fractions.length > 0 ? formatPercent(Math.max(...fractions)) : "–";
     }),
     Version: requireAnswer((node) => node.version ?? ""),
