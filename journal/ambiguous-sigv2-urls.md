@@ -26,6 +26,7 @@ Object lock can be enabled while an upload's body arrives, so that check is repe
 An `&` in one override can add a second one. That seemed to change only the holder's own download, but an audit noted that the holder can pass the URL on, with a type under which an upload runs scripts.
 Refusing any two overrides would break the usual pair of a type and a file name. So only such a type is refused, beside an override that sorts before it, unless the response is an attachment.
 A harmless added override, and the legal-hold URL of a key with the option, have the same signature as an honest request, so no fix can refuse only them.
+Refusing an added encoding, language or expiry would refuse the honest URLs too, and leave the added type. `s3api.TestKnownIssueSigV2URLCanBecomeAnotherRequest` shows both forgeries.
 
 ## Tests
 

@@ -27,7 +27,7 @@ One node is wiped without load, and `status` is asked about every 1.5 s. One run
 | 3, 24, 1 MiB, 128 KiB | 87 s | 5%; 50% | 5%; 80% | 2%, 0% |
 | 3, 1, 1 MiB, 4 MiB | 96 s | 10%; 180% | 9%; 340% | 4%, 7% |
 
-Batches in flight still count as missing, so the estimate can exceed the real time by that of one batch: it said 22 s at 5 s before the end. In the first minute of the second row it was up to 2.6 times the real time.
+Batches in flight still count as missing, so the estimate can exceed the real time by that of one batch: it said 22 s at 5 s before the end. Early in the second row it once was 2.6 times the real time.
 
 ## Options that were rejected
 

@@ -1,11 +1,15 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
@@ -17,6 +21,10 @@ import (
 const (
 	startDelay      = time.Minute
 	minPassInterval = 5 * time.Minute
+	// degradedInterval replaces minPassInterval for the comparison of a group with a voter that is down.
+	degradedInterval = 10 * time.Second
+	// maxDegradedComparisonCount bounds the concurrent ones, each of which may wait digestTimeout for that voter.
+	maxDegradedComparisonCount = 64
 	// maxBytesPerSecond bounds the CPU time of each kind of pass (journal/metadata-scrub.md).
 	maxBytesPerSecond = 1 << 20
 )
@@ -108,4 +116,47 @@ func (s *Service) compareSums(ctx context.Context) (byteCount int64, isDone bool
 		}
 	}
 	return 0, true, nil
+}
+
+// runDegradedComparisons compares each group that this node leads while one of its voters is down and its log grows.
+// Once the other intact voter has failed too, nothing could show an error of the leader, whose snapshots would replace both.
+func (s *Service) runDegradedComparisons(ctx context.Context) {
+	// comparedIndexes has the checkpoint of each such group's latest comparison.
+	comparedIndexes := map[*multiraft.Group]*uint64{}
+	for async.Sleep(ctx, degradedInterval) {
+		m := s.config.Maps.GetMap()
+		if m == nil || m.Settings.ScrubBytesPerSecond == 0 || s.config.Endpoint.GetClusterVersion() < cluster.Version4 {
+			continue
+		}
+		isDown := func(voter cluster.ReplicaID) bool {
+			return m.Nodes[voter.Node()] != nil && m.Nodes[voter.Node()].IsDown
+		}
+		previous := maps.Clone(comparedIndexes)
+		clear(comparedIndexes)
+		var comparisons errgroup.Group
+		comparisons.SetLimit(maxDegradedComparisonCount)
+		for _, group := range s.config.Host.ListGroups() {
+			if status := group.GetStatus(); status.IsLeader && slices.ContainsFunc(status.Membership.Voters, isDown) {
+				comparedIndex := cmp.Or(previous[group], new(uint64))
+				if comparedIndexes[group] = comparedIndex; status.AppliedIndex > *comparedIndex {
+					comparisons.Go(func() error { return s.compareDegradedGroup(ctx, group, comparedIndex) })
+				}
+			}
+		}
+		if err := comparisons.Wait(); err != nil {
+			s.config.Logger.Debug("the comparison of a group with a voter that is down failed", "error", err)
+		}
+	}
+}
+
+// compareDegradedGroup sets comparedIndex if two voters have answered. It leaves a known mismatch to the resolver.
+func (s *Service) compareDegradedGroup(ctx context.Context, group *multiraft.Group, comparedIndex *uint64) error {
+	if hasMismatch, err := HasMismatch(s.config.Metadata, group); hasMismatch || err != nil {
+		return err
+	}
+	comparison, err := requestComparison(ctx, s.config.Endpoint, []cluster.NodeID{s.config.Endpoint.Node()}, &compareRequest{Group: group.ID(), ComparesSums: true})
+	if answers := comparison.listAnswers(); len(answers) > 1 {
+		*comparedIndex = answers[0].Index
+	}
+	return err
 }

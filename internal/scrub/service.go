@@ -45,6 +45,7 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runPasses(ctx, s.scrubFiles) })
 	s.tasks.Go(func() { s.runPasses(ctx, s.scrubRows) })
 	s.tasks.Go(func() { s.runPasses(ctx, s.compareSums) })
+	s.tasks.Go(func() { s.runDegradedComparisons(ctx) })
 	s.tasks.Go(func() { config.Host.RunTasks(ctx, s.startResolver) })
 	return s
 }

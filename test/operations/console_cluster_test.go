@@ -14,11 +14,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/history"
 	"github.com/kavrel/kavrel/internal/localcluster"
 	"github.com/kavrel/kavrel/internal/testutil/testcert"
 )
@@ -265,10 +267,13 @@ func TestConsoleHistoryShowsAnAbsenceAndAnOutageOfTheControlGroup(t *testing.T) 
 	const fetchHistory = `fetch("console/history?range=1h").then((r) => r.json()).then((d) => window.recorded = d), `
 	f.waitFor(fetchHistory + "window.recorded?.points.some((p) => p.requests > 0 && p.nodeCount === 3)")
 	f.GetNode(2).Pause()
+	// A shorter pause can be no gap in the node's samples.
+	earliestResumeTime := time.Now().Add(2 * history.TickInterval)
 	f.waitFor(fetchHistory + fmt.Sprintf("window.recorded.points.some((p) => p.missing >= %d)", consoleObjectCount))
 	f.waitForText("#events", "node2 counts as down")
 	f.GetNode(1).Pause()
 	f.waitForText("#events", "The control group has no leader that node0 can reach")
+	time.Sleep(time.Until(earliestResumeTime))
 	f.GetNode(1).Resume()
 	f.GetNode(2).Resume()
 	f.waitForText("#events", "node0 has a leader of the control group again")

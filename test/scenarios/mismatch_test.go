@@ -245,6 +245,36 @@ func TestOutageOfTheIntactVoterDoesNotDecideAMismatch(t *testing.T) {
 	}
 }
 
+// loseBothIntactVoters makes the leader's state wrong while one voter is down, and kills the other after delay. The first
+// then returns behind the log, and the second stays down beyond replace-after.
+func (f *fixture) loseBothIntactVoters(delay time.Duration) (wrong, intact *machine) {
+	// This follows the first periodic comparison, and precedes the second by minutes.
+	time.Sleep(90 * time.Second)
+	wrong, intact, lagging := f.getShardMachines()
+	lagging.Kill()
+	f.putObjects(wrong, 100)
+	time.Sleep(30 * time.Second)
+	require.NoError(f.t, metastore.DeletePrefix(wrong.GetNode().Metadata, makeObjectTablePrefix(onlyShard)))
+	f.includeRowsInDigest(wrong, onlyShard)
+	f.putObject(wrong, "later", objectSize)
+	time.Sleep(delay)
+	intact.Kill()
+	f.startMachines(lagging)
+	time.Sleep(f.GetMap().Settings.ReplaceAfter + 5*time.Minute)
+	return wrong, intact
+}
+
+func TestLastTwoVotersAreComparedBeforeOneOfThemFails(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 5, RetainedEntryCount: 16}, func(t *testing.T, f *fixture) {
+		wrong, intact := f.loseBothIntactVoters(30 * time.Second)
+		f.requireUnavailable(formatKey(0), wrong)
+		f.startMachines(intact)
+		time.Sleep(5 * time.Minute)
+		require.Contains(t, f.listVoters(onlyShard), intact)
+		require.NoError(t, f.WaitForStatus(time.Minute, hasProblem("state_mismatch")))
+	})
+}
+
 // The steps are those of "Replicas that differ" in docs/operations.md.
 func TestOperatorCanKeepAnyOfThreeStates(t *testing.T) {
 	for keptIndex := range 3 {
