@@ -159,6 +159,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A snapshot repeated under write load](bug-snapshot-repeats-under-writes.md)
 - [A snapshot gave a wrong state a majority](bug-snapshot-spreads-a-wrong-state.md)
 - [An outage of the intact voter decided a mismatch for the wrong state](bug-outage-decides-a-mismatch.md)
+- [A wrong leader replaced two voters that failed minutes apart](bug-last-two-voters-are-compared-late.md)
 - [A node led one term twice](bug-term-is-led-twice.md)
 - [An old copy of a data directory evicted the running node](bug-old-copy-evicts-running-node.md)
 - [A replaced peer that started with an old copy evicted the moved node](bug-replaced-peer-evicts-moved-node.md)
@@ -483,6 +484,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`kavrel-bench` read `010` as 8](bug-bench-reads-octal.md)
 - [Commands had effects and results that they did not state](bug-commands-have-unstated-effects.md)
 - [The console and the status said untrue things](bug-console-says-untrue-things.md)
+- [The console and the status stated what is false](bug-console-states-what-is-false.md)
 - [`ok-to-stop` counted a voter whose body disk hung](bug-hung-body-disk-counts-for-a-stop.md)
 - [A node whose metadata disk hung was never replaced](bug-hung-metadata-disk-is-never-replaced.md)
 - [`status` did not say that a node with a hung metadata disk was down](bug-status-omits-a-hung-node.md)

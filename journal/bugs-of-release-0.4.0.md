@@ -8,13 +8,13 @@ Independent tests of eea5d304 gave each bug an ID: an area and a number for a ne
 | State | IDs |
 |---|---|
 | Fixed, and tried by a new independent test | storage-1 to -6 and -8; clients-1, -2; core-1, -2; K69; input-1, -2; K13 |
-| Fixed; no new test has tried it, or only in part | core-3, -5, -6, -8; limits-1, -2; clients-3; storage-9; review-1.1, -1.2, -2; operator-1, -2, -3, -5 to -11, -13; K58, K59, K70 |
+| Fixed; no new test has tried it, or only in part | core-3, -5, -6, -8; limits-1, -2; clients-3; storage-9; review-1.1, -1.2, -2; operator-1, -2, -3, -5 to -11, -13; K58, K59, K70; [console-1 to -8](bug-console-states-what-is-false.md) |
 | Holds since 8fc1e425 | limits-3, limits-5 |
 | Has a fix in 8fc1e425, not checked again | K15, K40, K44, K56, K60, K76; parts of K30, K33, K43, K48, K49, K53 and K55 |
-| Partly fixed | clients-4 (nginx misses a close under backpressure); storage-7 (at 90% full); operator-4 (only the advice); K7 (with a power loss); K18, K20, K25, K27 |
+| Partly fixed | clients-4 (nginx misses a close under backpressure); storage-7 (at 90% full); operator-4 (only the advice); K7 (with a power loss); K18, K20, K25, K27; [K4](bug-last-two-voters-are-compared-late.md) (10 s instead of five minutes) |
 | No fix is possible | K24 (the two requests are equal); K62 to K65, K67, K68 as argued before |
 | Analysed, no attempt built | K32, K66 |
-| Not reached | core-4 = clients-5; core-7 = operator-12; limits-4, -6; review-1.3; full-size-1; console-1 to -8; every other K |
+| Not reached | core-4 = clients-5; core-7 = operator-12; limits-4, -6; review-1.3; full-size-1; every other K |
 
 The script of storage-6 no longer sets up, because no log is recycled. A copy that crashes eea5d304 at the forged record and then starts the new build holds.
 
