@@ -18,6 +18,8 @@ type calibration struct {
 	// isDrained means that the latest probe was sent in the second half. In the first, the nodes still hash and
 	// write what has arrived.
 	isDrained bool
+	// isPause means that only this node calibrates.
+	isPause bool
 }
 
 func (c *calibration) recordProbe(now time.Time, isCalibrating bool) {
@@ -34,7 +36,7 @@ func (c *calibration) recordProbe(now time.Time, isCalibrating bool) {
 // isCalibrating extends a link's calibration until it has yielded a round trip.
 func (s *Scheduler) isCalibrating(now time.Time, l *link) bool {
 	isDue := time.Duration(uint64(s.readClock(now))%uint64(calibrationPeriod)) < calibrationDuration
-	return l.hasClientLoad && (isDue || !l.calibration.startTime.IsZero() && !l.calibration.isDrained)
+	return l.hasClientLoad && (isDue || s.isPaused(now) || !l.calibration.startTime.IsZero() && !l.calibration.isDrained)
 }
 
 // readClock may wrap around, because every forward jump of any node's wall clock adds to it.

@@ -73,8 +73,12 @@ type pacing struct {
 	pace Pace
 	// windowScale is the window over the link's share of the guaranteed bytes. It is at least 1.
 	windowScale float64
+	// peakWindowScale is the highest since a pause last found that repair caused the delay.
+	peakWindowScale float64
 	// ambientRoundTrip starts as the higher of both nodes', which predate the rebuild, and then follows the calibrations.
 	ambientRoundTrip time.Duration
+	// pausedRoundTrip is zero unless a pause has found a longer round trip than that.
+	pausedRoundTrip time.Duration
 	// minRoundTrip is the shortest since the link became active, and meanRoundTrip the recent geometric mean.
 	minRoundTrip, meanRoundTrip time.Duration
 	// response is the latest one, or nil if there is none since the link became active.
@@ -94,7 +98,9 @@ func updateGeometricMean(mean, sample time.Duration, weight float64) time.Durati
 }
 
 // getUsualRoundTrip returns the round trip without repair.
-func (p *pacing) getUsualRoundTrip() time.Duration { return max(p.ambientRoundTrip, p.minRoundTrip) }
+func (p *pacing) getUsualRoundTrip() time.Duration {
+	return max(p.ambientRoundTrip, p.pausedRoundTrip, p.minRoundTrip)
+}
 
 // getToleratedRoundTrip returns the round trip up to which the window grows. It requires a response.
 // Every probe may have waited behind the bodies of other receivers, but the source's ambient round trip predates those.
@@ -130,10 +136,14 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 	}
 	p.minRoundTrip, p.meanRoundTrip = min(p.minRoundTrip, roundTrip), updateGeometricMean(p.meanRoundTrip, roundTrip, probeWeight)
 	if p.calibration.isDrained {
+		if p.addPausedRoundTrip(roundTrip); p.calibration.isPause {
+			return
+		}
 		coveredShare := min(float64(getProbeInterval(len(s.activeLinks))+p.meanRoundTrip)/float64(calibrationDuration), 1)
 		p.ambientRoundTrip = updateGeometricMean(cmp.Or(p.ambientRoundTrip, p.minRoundTrip), roundTrip, calibrationWeight*coveredShare)
 		return
 	}
+	p.peakWindowScale = max(p.peakWindowScale, p.windowScale)
 	// An unused window does not grow, because nothing has shown that the path would take it.
 	step := 1/p.windowScale + math.Log(p.getToleratedRoundTrip()/float64(roundTrip))
 	if step < 0 || response.HasWaited {
@@ -145,6 +155,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 func (s *Scheduler) updatePaces(now time.Time, conditions Conditions) {
 	totalWeight := s.updateWeights(now)
 	floor := s.getFloor()
+	s.startPauseIfLate(now)
 	for _, l := range s.activeLinks {
 		l.pace.Share, l.pace.ClockUnixNano = float64(l.pace.Weight)/totalWeight, s.readClock(now)
 		l.hasClientLoad = conditions.HasClientLoad || l.response == nil || l.response.HasClientLoad
@@ -174,7 +185,7 @@ func (s *Scheduler) updateWeights(now time.Time) (totalWeight float64) {
 	s.activeLinks = slices.DeleteFunc(s.activeLinks, func(l *link) bool {
 		wasIdle := now.Sub(l.lastBusyTime) > activityTimeout
 		if wasIdle {
-			l.response, l.calibration = nil, calibration{}
+			l.response, l.calibration, l.pausedRoundTrip = nil, calibration{}, 0
 		}
 		if l.fetchCount > 0 {
 			l.lastBusyTime, l.pace.Weight = now, 0

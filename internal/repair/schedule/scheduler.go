@@ -97,7 +97,9 @@ type Scheduler struct {
 	ambientRoundTrip time.Duration
 	// clockOffset is the lead of the calibration clock over the wall clock.
 	clockOffset time.Duration
-	meter       meter
+	// pauseTime is when the node last began a calibration by itself.
+	pauseTime time.Time
+	meter     meter
 }
 
 // New returns a scheduler whose jobs hold at most memoryBytes, unless a single job is larger.
