@@ -34,7 +34,7 @@ func TestStopsOfTheHostCostOnlyTheirOwnTime(t *testing.T) {
 }
 
 func TestReceiverOnAStoppedHostKeepsUpWithItsLinkWithinTheBound(t *testing.T) {
-	for scope, stoppedShares := range map[stopScope][]float64{stopHost: {0.1, 0.3, 0.6}, stopDevice: {0.1, 0.3, 0.6}, stopCores: {0.1, 0.3}} {
+	for scope, stoppedShares := range map[stopScope][]float64{stopHost: {0.1, 0.3, 0.6}, stopDevice: {0.1, 0.3, 0.6}, stopCores: {0.1, 0.3, 0.45}} {
 		for _, stoppedShare := range stoppedShares {
 			t.Run(fmt.Sprint(scope, "/", stoppedShare), func(t *testing.T) {
 				test := virtualMachineCase

@@ -112,8 +112,10 @@ type Scheduler struct {
 	// floorTimes holds the time up to which each class has received its floor.
 	floorTimes          [ClassCount]time.Time
 	clients, background load
-	histories           [kindCount]clientHistory
-	models              [kindCount]costModel
+	// running is in the order of the starts.
+	running   []*Request
+	histories [kindCount]clientHistory
+	models    [kindCount]costModel
 	// extendingModel is that of the requests of kind DurableWrite that write new blocks.
 	extendingModel costModel
 	// hasWriteCache means that a write has been faster than a platter. None is while the cache is full.
@@ -157,7 +159,7 @@ func (s *Scheduler) dequeue(request *Request) bool {
 // Cancel forgets a request that waits, or that has started and failed.
 func (s *Scheduler) Cancel(request *Request) {
 	if !s.dequeue(request) {
-		s.addLoad(request, -1)
+		s.removeRunning(request)
 		s.throttle.recordFailure(request)
 	}
 }
@@ -184,8 +186,30 @@ func (s *Scheduler) Finish(now time.Time, request *Request) {
 	if request.HasSuccessor {
 		s.successorDeadline = now.Add(successorTimeout)
 	}
-	s.addLoad(request, -1)
+	s.discountOvertaken(now, request)
+	s.removeRunning(request)
 	s.lastFinishTime = now
+}
+
+// discountOvertaken clears the cost of the overdue requests that started before finished, if the disk has served that promptly.
+// They wait for something else, such as a core that the host has stopped.
+func (s *Scheduler) discountOvertaken(now time.Time, finished *Request) {
+	if now.Sub(finished.startTime) > 2*minClientWait {
+		return
+	}
+	for _, request := range s.running[:slices.Index(s.running, finished)] {
+		if request.Kind.getDirection() == finished.Kind.getDirection() && now.Sub(request.startTime) > 2*max(request.cost, minClientWait) {
+			s.addLoad(request, -1)
+			request.cost = 0
+			s.addLoad(request, 1)
+		}
+	}
+}
+
+func (s *Scheduler) removeRunning(request *Request) {
+	index := slices.Index(s.running, request)
+	s.running = slices.Delete(s.running, index, index+1)
+	s.addLoad(request, -1)
 }
 
 // Dispatch starts the requests whose turn it is. If it returns a positive delay, it must be called again after that.
@@ -288,6 +312,7 @@ func (s *Scheduler) start(now time.Time, request *Request) {
 	}
 	request.startTime, request.cost = now, s.models[request.Kind].getCost(request.Size)
 	request.HasSuccessor = request.HasSuccessor && s.hasSeeks(request.Kind)
+	s.running = append(s.running, request)
 	s.addLoad(request, 1)
 	s.throttle.recordStart(now, request)
 	request.OnStart()
