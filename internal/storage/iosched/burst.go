@@ -14,16 +14,19 @@ const (
 	// A limit needs consecutive slow windows with a weight of minSeriesWeight. A stop of the host makes a window slow
 	// through a few requests, which has a weight of one. A limit slows most of them, which has uniformWeight.
 	minSeriesWeight, uniformWeight = 24, 8
-	// A request is late if the disk takes lateFactor times as long for it as at its peak rate.
-	// The disk is congested after minLateCount of those without a timely request.
-	lateFactor, minLateCount = 8, 3
+	// A request is late if it takes minLateTime, and lateFactor times as long as at the peak rate.
+	lateFactor, minLateTime = 8, 4 * time.Millisecond
+	// The disk is congested after minLateCount late requests without a timely one. If maxLateCount find no limit, it is only slow.
+	minLateCount, maxLateCount = 3, 40
 	// A rate is enforced for trialHold. Each confirmation multiplies the hold by holdFactor, up to sustainedHold.
 	trialHold, sustainedHold, holdFactor = 300 * time.Millisecond, 30 * time.Second, 10
 	// A token bucket makes up for the pause with which a hold begins, and has no tokens for more. So a second measurement
 	// confirms a limit only if the rate since the first is within maxRateError of it.
 	maxRateError = 0.1
-	// Each failed trial doubles the weight that the next needs, up to maxFailedTrialCount times.
-	maxFailedTrialCount = 6
+	// Each failed trial about triples the weight that the next needs, up to a factor of 1<<maxWeightShift.
+	maxWeightShift = 6
+	// Stops of the host blur a confirmation, so a series of minLongSeries replaces the first.
+	minLongSeries = time.Second
 	// maxRetestDuration bounds the time after a hold in which small pieces use up the tokens that it has saved.
 	maxRetestDuration = 5 * time.Second
 )
@@ -69,6 +72,8 @@ type busyWindow struct {
 	// uniformCount is the number of steps that were not much faster than the previous window.
 	backgroundCount, uniformCount int
 	hasLateClient, mayBeSlow      bool
+	// longestServiceTime shows a stop of the host.
+	longestServiceTime time.Duration
 }
 
 // slowSeries describes consecutive slow windows. startTime is the end of the first, which may have begun during the burst.
@@ -77,19 +82,22 @@ type slowSeries struct {
 	bytes         int64
 	weight        int
 	hasLateClient bool
+	// hasStop means that one request took over a quarter of the latest window.
+	hasStop bool
 }
 
-// recordFinish takes the time for which request alone kept the disk busy. isFast means that the disk does not seek.
+// recordFinish takes the time for which request alone kept the disk busy. isFast means that the disk does not seek in its direction.
 func (m *burstMeter) recordFinish(now time.Time, request *Request, serviceTime time.Duration, isFast bool) {
 	window, latency := &m.window, now.Sub(request.startTime)
-	if lateTime := max(2*minClientWait, convertSeconds(lateFactor*float64(request.Size)/max(m.peakRate, 1))); latency < lateTime {
+	if lateTime := max(minLateTime, convertSeconds(lateFactor*float64(request.Size)/max(m.peakRate, 1))); latency < lateTime {
 		m.lateCount = 0
-	} else if isFast && request.Class != Client && serviceTime > lateTime {
+	} else if request.Class != Client && serviceTime > lateTime {
 		m.lateCount++
 	}
 	if window.firstStartTime.IsZero() || request.startTime.Before(window.firstStartTime) {
 		window.firstStartTime = request.startTime
 	}
+	window.longestServiceTime = max(window.longestServiceTime, serviceTime)
 	m.byteCount += request.Size
 	window.all.add(request.Size, serviceTime)
 	if window.step.add(request.Size, serviceTime); request.Class == Client {
@@ -103,9 +111,9 @@ func (m *burstMeter) recordFinish(now time.Time, request *Request, serviceTime t
 	if window.backgroundCount < minWindowCount {
 		return
 	}
-	// A burst may be shorter than a window.
-	if isFast && now.After(window.firstStartTime) {
-		m.peakRate = max(m.peakRate, float64(window.all.bytes)/now.Sub(window.firstStartTime).Seconds())
+	// A burst may be shorter than a window. A hard disk has no peak, since its seeks would look like a limit.
+	if rate := float64(window.all.bytes) / max(now.Sub(window.firstStartTime), time.Microsecond).Seconds(); isFast && rate > maxPlatterBytesPerSecond {
+		m.peakRate = max(m.peakRate, rate)
 	}
 	if window.all.duration >= minWindowDuration {
 		m.finishWindow(now)
@@ -119,7 +127,7 @@ func (m *burstMeter) getSlowRate(now time.Time) float64 {
 		return m.limit.rate
 	case m.mayBeSlow(now):
 		// Small pieces are slower than half of peakRate on many disks.
-		return m.limit.rate * (1 + workTolerance)
+		return max(m.limit.rate*(1+workTolerance), m.peakRate/lateFactor)
 	}
 	return m.peakRate / 2
 }
@@ -131,16 +139,17 @@ func (m *burstMeter) finishWindow(now time.Time) {
 	m.previousRate = window.all.getRate()
 	isSlow := m.previousRate < m.getSlowRate(now)
 	isBusy := window.all.duration.Seconds() >= minBusyShare*now.Sub(window.startTime).Seconds()
-	// Small requests are slow on any disk.
-	hasLargeRequests := window.backgroundBytes >= max(int64(window.backgroundCount)*minPieceSize/2, window.all.bytes/4)
-	if !isSlow || !isBusy || !hasLargeRequests || window.mayBeSlow != m.mayBeSlow(now) {
-		if !isSlow && series.weight >= minSeriesWeight {
+	hasBackground := window.backgroundBytes >= window.all.bytes/8
+	hasStop := window.longestServiceTime > window.all.duration/4
+	if !isSlow || !isBusy || !hasBackground || window.mayBeSlow != m.mayBeSlow(now) {
+		// A token bucket does not recover under load, unless the host has stopped that.
+		if !isSlow && series.weight >= minSeriesWeight && !series.hasStop && !hasStop {
 			m.failedTrialCount++
 		}
 		*series = slowSeries{}
 		return
 	}
-	if series.weight == 0 {
+	if series.hasStop = hasStop; series.weight == 0 {
 		series.startTime = now
 	} else {
 		series.bytes += window.all.bytes
@@ -156,7 +165,9 @@ func (m *burstMeter) finishWindow(now time.Time) {
 }
 
 // isCongested reports whether the disk has become so slow that clients cannot wait for a measurement with large pieces.
-func (m *burstMeter) isCongested() bool { return m.lateCount >= minLateCount }
+func (m *burstMeter) isCongested() bool {
+	return m.lateCount >= minLateCount && m.lateCount < maxLateCount
+}
 
 // mayBeSlow reports whether a rate is enforced, or a hold has ended so recently that the disk may soon slow down again.
 // Background work then uses few and small pieces.
@@ -172,17 +183,25 @@ func (m *burstMeter) judgeSeries(now time.Time, rate float64) {
 	}
 	// A series counts a piece too many or too few at either end.
 	tolerance := min(maxRateError/2+minPieceSize/float64(m.series.bytes), workTolerance)
-	isRepeated := m.series.weight >= 2*uniformWeight && m.mayBeSlow(now) && math.Abs(rate/m.limit.rate-1) < tolerance
+	if m.isCongested() {
+		// The first measurement had only a few large pieces.
+		tolerance = workTolerance
+	}
+	isRepeated := m.series.weight >= max(1+min(m.failedTrialCount, maxWeightShift), 2)*uniformWeight &&
+		m.mayBeSlow(now) && math.Abs(rate/m.limit.rate-1) < tolerance
 	switch {
 	case isRepeated && m.limit.isEnforced(now):
 		// The limit was too high. One long slowdown does not confirm it.
-	case isRepeated && (m.hold == sustainedHold || math.Abs(float64(m.byteCount)/elapsed.Seconds()/m.limit.rate-1) < maxRateError):
+	case isRepeated && (m.hold == sustainedHold || math.Abs(float64(m.byteCount)/elapsed.Seconds()/m.limit.rate-1) < max(maxRateError, tolerance)):
 		if m.hold = min(holdFactor*m.hold, sustainedHold); m.hold == sustainedHold {
 			m.failedTrialCount = 0
 		}
 		m.limit.holdEndTime, rate = now.Add(m.hold), (rate+m.limit.rate)/2
-	case m.series.weight >= minSeriesWeight<<min(m.failedTrialCount, maxFailedTrialCount):
-		m.hold, m.limit.holdEndTime = trialHold, now.Add(trialHold)
+	case m.series.weight >= minSeriesWeight<<min(m.failedTrialCount*3/2, maxWeightShift):
+		if m.hold = trialHold; now.Sub(m.series.startTime) > minLongSeries {
+			m.hold *= holdFactor
+		}
+		m.limit.holdEndTime = now.Add(m.hold)
 		m.failedTrialCount++
 	default:
 		return

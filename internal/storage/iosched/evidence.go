@@ -21,7 +21,8 @@ type limitEvidence struct {
 	isolatedPauseCount int
 	lastIsolatedTime   time.Time
 	// meanIsolatedPause is the duration of those pauses, and lastPause that of the latest pause of any kind.
-	meanIsolatedPause, lastPause time.Duration
+	// shorterPause is the minimum of that and its predecessor.
+	meanIsolatedPause, lastPause, shorterPause time.Duration
 	// mayBeIsolated means that only its successor can still explain the latest pause.
 	mayBeIsolated bool
 	// windows holds the work of the rateWindow that began at windowStartTime, and of the two before it.
@@ -49,6 +50,7 @@ func (e *limitEvidence) recordPause(now time.Time, pause, duration time.Duration
 		e.isolatedPauseCount, e.lastIsolatedTime = e.isolatedPauseCount+1, now
 		e.meanIsolatedPause += (e.lastPause - e.meanIsolatedPause) / time.Duration(min(e.isolatedPauseCount, sampleWindow))
 	}
+	e.shorterPause = min(pause, e.lastPause)
 	e.lastPause, e.mayBeIsolated = pause, !isClose(pause, duration) && (!isLimited || pause < minLongPause)
 }
 
@@ -65,7 +67,7 @@ func (e *limitEvidence) resemblesNoise(pause time.Duration) bool {
 // recordMatch reports whether the matches so far prove a limit of rate per second in unit.
 func (e *limitEvidence) recordMatch(unit int, rate float64) bool {
 	requiredCount := 1
-	if e.resemblesNoise(e.lastPause) {
+	if e.resemblesNoise(e.shorterPause) {
 		requiredCount = min(1+e.isolatedPauseCount, maxMatchCount)
 	}
 	for _, work := range e.windows {

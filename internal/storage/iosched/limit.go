@@ -10,6 +10,8 @@ const (
 	pauseDeficit = burstDuration * 3 / 4
 	// A disk pauses before it reaches maxDeficit, so a measured rate that gives this deficit is wrong.
 	maxDeficit = 4 * burstDuration
+	// Work makes up for up to maxCredit in which the host has stopped it.
+	maxCredit = burstDuration / 4
 	// targetUtilization is the part of a rate that is used.
 	targetUtilization = 0.95
 	// A rate is enforced for a hold. Measuring it again costs three pauses.
@@ -49,7 +51,7 @@ func (l *rateLimit) isRestricting(now time.Time) bool {
 }
 
 func (l *rateLimit) recordStart(now time.Time, amount float64) {
-	l.refillTime = now.Add(min(l.getDeficit(now)+l.getCost(amount), maxDeficit))
+	l.refillTime = now.Add(min(max(l.refillTime.Sub(now), -maxCredit)+l.getCost(amount), maxDeficit))
 	if l.getDeficit(now) == maxDeficit {
 		l.holdEndTime = now
 	}

@@ -58,3 +58,18 @@ func TestVaryingSpeedIsRarelyTakenForALimit(t *testing.T) {
 		}
 	}
 }
+
+func readSequentially(s *simulation, offset int64, count int) {
+	if count > 0 {
+		s.submitRequest(Scrub, Read, offset, MaxPieceSize, func() { readSequentially(s, offset+MaxPieceSize, count-1) })
+	}
+}
+
+func TestSeeksAfterASequentialScrubSetNoLimit(t *testing.T) {
+	s := newSimulation(newSeekingDisk(), 1)
+	readSequentially(s, 0, 200)
+	s.runFor(5 * time.Second)
+	s.startClients(Read, 10, smallSize)
+	s.startReaders(Repair, 12, smallSize)
+	assert.False(t, s.runUntilLimit(true, time.Minute))
+}

@@ -190,13 +190,14 @@ func (r *rebuild) startTransfer() {
 
 // rebuildResult pools the latencies of several seeds.
 type rebuildResult struct {
-	control, loaded                                 latencies
-	limitedShare, meanMiBPerSecond, minMiBPerSecond float64
+	control, loaded latencies
+	// limitedShare is the part of the time in which a limit was enforced.
+	limitedShare, meanMiBPerSecond float64
 }
 
 func (c rebuildCase) run(seedCount int) rebuildResult {
 	const baselineDuration = 10 * time.Second
-	result := rebuildResult{minMiBPerSecond: math.Inf(1)}
+	var result rebuildResult
 	for seed := range uint64(seedCount) {
 		control, loaded := c.start(seed), c.start(seed)
 		for _, r := range []*rebuild{control, loaded} {
@@ -215,8 +216,7 @@ func (c rebuildCase) run(seedCount int) rebuildResult {
 		loaded.runFor(c.duration)
 		result.control.add(control.clientLatencies)
 		result.loaded.add(loaded.clientLatencies)
-		rate := loaded.getMiBPerSecond(Repair, c.duration)
-		result.meanMiBPerSecond, result.minMiBPerSecond = result.meanMiBPerSecond+rate/float64(seedCount), min(result.minMiBPerSecond, rate)
+		result.meanMiBPerSecond += loaded.getMiBPerSecond(Repair, c.duration) / float64(seedCount)
 	}
 	return result
 }

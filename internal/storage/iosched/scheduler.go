@@ -181,7 +181,7 @@ func (s *Scheduler) Finish(now time.Time, request *Request) {
 		s.hasWriteCache = true
 	}
 	if !s.IsInMemory {
-		s.throttle.burst.recordFinish(now, request, serviceTime, !s.hasSeeks(Read) || !s.hasSeeks(DurableWrite))
+		s.throttle.burst.recordFinish(now, request, serviceTime, !s.hasSeeks(request.Kind))
 	}
 	if request.HasSuccessor {
 		s.successorDeadline = now.Add(successorTimeout)

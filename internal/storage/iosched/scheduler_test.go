@@ -118,11 +118,18 @@ func TestDeclaredLimitsHoldClientLatencyFromTheStart(t *testing.T) {
 
 func assertAtMostDoubled(t *testing.T, idle, loaded latencies, kinds ...Kind) {
 	t.Helper()
+	assert.NoError(t, checkAtMostDoubled(idle, loaded, kinds...))
+}
+
+func checkAtMostDoubled(idle, loaded latencies, kinds ...Kind) (violations error) {
 	for _, kind := range kinds {
 		for _, percent := range []int{50, 99} {
-			assert.LessOrEqual(t, loaded.getPercentile(kind, percent), 2*idle.getPercentile(kind, percent), "p%d of kind %d", percent, kind)
+			if actual, bound := loaded.getPercentile(kind, percent), 2*idle.getPercentile(kind, percent); actual > bound {
+				violations = errors.Join(violations, fmt.Errorf("p%d of kind %d is %s, expected at most %s", percent, kind, actual, bound))
+			}
 		}
 	}
+	return violations
 }
 
 func TestIdleDiskRunsAtItsLimit(t *testing.T) {
