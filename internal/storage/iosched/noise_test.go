@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 )
 
 const (
@@ -66,7 +68,7 @@ func readSequentially(s *simulation, offset int64, count int) {
 }
 
 func TestSeeksAfterASequentialScrubSetNoLimit(t *testing.T) {
-	s := newSimulation(newSeekingDisk(), 1)
+	s := newSimulation(&disktest.SeekingDisk{SeekTime: 8 * time.Millisecond, BytesPerSecond: 280 * mebibyte}, 1)
 	readSequentially(s, 0, 200)
 	s.runFor(5 * time.Second)
 	s.startClients(Read, 10, smallSize)
