@@ -3,7 +3,7 @@
 **Problem.** One virtual disk took 1,200 MiB/s for a second or two, and then 400 MiB/s without any pause. PUT p99 rose from 4-5 to 14-28 ms.
 The [scheduler](disk-scheduler.md) learns a limit only from pauses, and otherwise keeps the disk busy. On a token bucket that keeps the tokens at zero, so every request waits.
 
-**Design.** The scheduler measures windows of 20 ms of busy time. If one has under half of the peak rate, the disk was busy for 80% of it, and a client took over 2 ms,
+**Design,** since [replaced in part](disk-scheduler-on-noisy-hosts.md). The scheduler measures windows of 20 ms of busy time. If one has under half of the peak rate, the disk was busy for 80% of it, and a client took over 2 ms,
 all I/O is kept at 95% of the window's rate. Tokens then accumulate, and clients see the fast disk again. The limit holds for 1 s, or for 30 s if the disk slows to the same rate again soon after that.
 During a hold and for up to 5 s after it, background work uses at most two pieces of 1 ms each.
 
