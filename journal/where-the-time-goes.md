@@ -119,3 +119,32 @@ The pacer's reaction to noise is the first obstacle again. The runs with the ref
 3. **Even the median shard takes three times the limit of its placement,** with a third of its receiver's cores idle. Its batches wait for round trips and disk writes on machines that are descheduled for milliseconds at a time.
 
 `cluster init` reached its timeout of two minutes, with 557 of 720 shards counted as serving. The test script had let fourteen generators saturate the cluster from the third second on, and their requests succeeded. Without load it took seconds.
+
+## At 606f8406, before backfill left the latency controller
+
+The same 90 machines' type, with 8.4 million objects of 64 KiB, `--reserve 256MiB`, `pause-rebalance` and `--least-busy`. The hosts were quieter than above: they withheld 3 to 5% on average, and 5 to 14% on the worst tenth.
+Each server recorded its metrics and the kernel's counters twice a second.
+
+**The limit.** Plain TCP from two machines to a third delivered 180 to 485 MiB/s in 27 trios, with a median of 399. Clients use 19 of that at 6,000 PUT/s, and 44 at 15,000. A shard has one receiver, so the limit is its size over the rest.
+
+| PUT/s | 6,000 | 6,000 | 15,000 |
+|---|---|---|---|
+| Lost bodies | 282,000 | 338,000 | 348,000 |
+| **Healed, s** | **7.9** | **over 20** | **over 22** |
+| Limit, s | 1.9 | 2.1 | 2.5 |
+| First 1% of its bytes: half of the receivers, 90%, the last; s | 1, 1, 3 | 1, 1, 4 | 1, 6.5, 9 |
+| Half of its bytes | 3, 4, 5.5 | 3, 5, 6.5 | 6, 10.5, 13 |
+| All of its bytes | 4.5, 6, 7.5 | 5, 10.5, 16.5 | 20, over 22 |
+| Receivers up to the 90%: user, kernel, disk wait, withheld, idle; % | 19, 40, 3, 4, 34 | 16, 37, 3, 4, 40 | 17, 37, 3, 6, 37 |
+| Their disks busy, %; repaired MiB/s each | 27; 168 | 24; 155 | 29; 62 |
+| Their batches that wait for a source, the controller, the disk; mean count | 9.4, 0.4, 1.1 | 9.1, 0.4, 0.6 | 4.8, **4.0**, **2.4** |
+| Sources' senders that wait for credit, the rate, the socket; mean count | 0.74, 0.07, 0.10 | 0.70, 0.11, 0.10 | 0.35, 0.31, 0.04 |
+| Decreases by the receivers' controllers; receivers with a false disk limit | 9; 3 | 15; 2 | **112; 18** |
+| PUT p50 and p99 before; from the third second; ms | 16, 47; 18, 69 | 17, 90; 18, 113 | 22, 156; 28, 176 |
+| PUT p99 in the second of the kill, ms | 88 | 245 | 463 |
+| PUT and GET p99 ratio in the slowest 5 s | 1.56, 1.52 | 1.95, 1.36 | 1.99, 2.05 |
+
+No answer was wrong. The volumes were nearly full in the last two runs, which followed others. 2,211 PUTs of the last got 507, and a full receiver may be why the second was not healed after its last transfer.
+
+**Why the last were last.** In the first run one receiver had a false disk limit, with 8.7 batches waiting for it, and another had taken over a shard at 3 s. In the second, one had two shards, and the controller held the last at 50 MiB/s with half of its cores idle.
+At 15,000 PUT/s the controller and the disk scheduler held nearly all. So the machines waited, and [the coordination changed](one-controller.md).
