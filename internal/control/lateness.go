@@ -53,7 +53,6 @@ func (r *reconciler) planAroundLateNodes(
 		return moves
 	}
 	measured := r.measureNodes(ctx, m)
-	measured.addThrottledSources(m, moves)
 	r.lateNodes, r.latenessTime = measured.lateNodes, time.Now()
 	options.LateNodes, options.Slownesses = measured.lateNodes, measured.slownesses
 	if options.Usages == nil {
@@ -70,19 +69,6 @@ func (r *reconciler) addRecentUsages(usages map[cluster.NodeID]*placement.Usage)
 	merged := maps.Clone(r.usages)
 	maps.Copy(merged, usages)
 	return merged
-}
-
-// addThrottledSources counts a source as late while its pacer limits a running rebuild that moves would give another target.
-func (n nodeMeasurements) addThrottledSources(m *cluster.Map, moves []placement.Move) {
-	for _, move := range moves {
-		if current := m.GetPlacement(move.Group); current.Reason == cluster.MoveRebuild {
-			for _, id := range current.SourceNodes {
-				if usage := n.usages[id]; usage != nil && usage.IsThrottled {
-					n.lateNodes[id] = true
-				}
-			}
-		}
-	}
 }
 
 // nodeProbes is what one node has answered until the end of a measurement.

@@ -26,7 +26,6 @@ func (n *Node) getUsage(includesReplicas bool) *placement.Usage {
 		usage.ReceiveBytesPerSecond = status.MeasuredBytesPerSecond
 		n.latestReceiveRate.Store(int64(status.MeasuredBytesPerSecond))
 	}
-	usage.IsThrottled = n.Repair.Pacer.IsThrottled()
 	usage.LatestReceiveBytesPerSecond = float64(n.latestReceiveRate.Load())
 	return usage
 }

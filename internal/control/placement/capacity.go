@@ -36,8 +36,6 @@ type Usage struct {
 	MetadataCapacityBytes int64 `cbor:"9,keyasint,omitempty"`
 	// Slots are those of which the node is the holder or the incoming holder.
 	Slots []SlotUsage `cbor:"200,keyasint,omitempty" since:"5"`
-	// IsThrottled means that the latency of the node's clients has just delayed its background work.
-	IsThrottled bool `cbor:"191,keyasint,omitempty" since:"5"`
 	// StealRatio is the part of the processor time that the node's virtual machine has recently asked for and its host has withheld.
 	StealRatio float64 `cbor:"192,keyasint,omitempty" since:"5"`
 	// UnreachableNodes are up, and their links to the node have failed for at least cluster.Settings.ReplaceAfter.

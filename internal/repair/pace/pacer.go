@@ -28,8 +28,6 @@ const (
 	maxLag = 10 * time.Millisecond
 	// maxSleep lets the first waiter notice a higher rate.
 	maxSleep = 50 * time.Millisecond
-	// throttleLifetime is how long a delay counts for IsThrottled.
-	throttleLifetime = 2 * time.Second
 )
 
 // Operation is a part of a client's request whose latency the Pacer protects.
@@ -90,8 +88,7 @@ type Pacer struct {
 	controller controller
 	// queue is that of Run.
 	queue
-	slowStarts    [jobCount]slowStart
-	lastDelayTime time.Time
+	slowStarts [jobCount]slowStart
 }
 
 // New returns a Pacer that delays nothing until it has seen clients suffer. registerer may be nil.
@@ -151,13 +148,6 @@ func (p *Pacer) RecordBackfill(byteCount, bodyCount int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.controller.totalCostBytes += Work{ByteCount: byteCount, BodyCount: bodyCount}.getCostBytes()
-}
-
-// IsThrottled reports whether work has recently waited in Run.
-func (p *Pacer) IsThrottled() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return time.Since(p.lastDelayTime) < throttleLifetime
 }
 
 // Run waits for the turn of work, and then returns the result of run. It returns the error of ctx if that ends first.
@@ -231,9 +221,6 @@ func (p *Pacer) waitForTurn(ctx context.Context, q *queue, getRate func(now time
 			// Work that starts at its deadline leaves no lasting debt.
 			q.debtBytes = max(q.debtBytes, min(q.debtBytes, 0)+float64(work.getCostBytes()))
 			return nil
-		}
-		if q == &p.queue {
-			p.lastDelayTime = now
 		}
 		p.mutex.Unlock()
 		select {

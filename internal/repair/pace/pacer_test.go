@@ -193,7 +193,6 @@ func TestWorkStartsByClassUnlessItIsDueOrCancelled(t *testing.T) {
 		tasks.Wait()
 		require.Equal(t, [...]time.Duration{0, time.Second, 500 * time.Millisecond, 100 * time.Millisecond, 1200 * time.Millisecond}, delays)
 		require.Equal(t, [...]error{4: context.DeadlineExceeded}, errs)
-		require.True(t, p.IsThrottled())
 		require.Empty(t, p.waiters)
 	})
 }
