@@ -29,6 +29,8 @@ const (
 	// A node is late too if the share of processor time that its host grants is below lateShareRatio times the median.
 	lateShareRatio = 0.75
 	maxStealRatio  = 0.9
+	// minLatenessLifetime keeps the probes from taking most of the time of the reconciler.
+	minLatenessLifetime = 250 * time.Millisecond
 )
 
 // nodeMeasurements is the result of probing the storage nodes.
@@ -45,7 +47,7 @@ type nodeMeasurements struct {
 func (r *reconciler) planAroundLateNodes(
 	ctx context.Context, m *cluster.Map, options placement.Options, plan func(*cluster.Map, placement.Options) []placement.Move,
 ) []placement.Move {
-	if time.Since(r.latenessTime) < getRoundInterval(len(m.Nodes)) {
+	if r.isLatenessRecent(m) {
 		options.LateNodes = r.lateNodes
 	}
 	moves := plan(m, options)
@@ -59,6 +61,15 @@ func (r *reconciler) planAroundLateNodes(
 		options.Usages = r.addRecentUsages(measured.usages)
 	}
 	return plan(m, options)
+}
+
+// isLatenessRecent spaces the measurements, which grow further apart with the age of a rebuild, as its rounds of progress do.
+func (r *reconciler) isLatenessRecent(m *cluster.Map) bool {
+	lifetime := max(minLatenessLifetime, getRoundInterval(len(m.Nodes)))
+	if targets, startTime := r.progress.ListTargets(); len(targets) > 0 {
+		lifetime = max(lifetime, r.latenessTime.Sub(startTime)/ageRoundCount)
+	}
+	return time.Since(r.latenessTime) < lifetime
 }
 
 // addRecentUsages completes usages from the last round of all nodes, which is recent while any node is short of space.

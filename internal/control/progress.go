@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// minRoundInterval and roundIntervalPerNode space the rounds that look for stragglers. minRoundInterval is also their timeout.
-	minRoundInterval     = 250 * time.Millisecond
+	// minRoundInterval and roundIntervalPerNode space the rounds that look for stragglers.
+	minRoundInterval     = 125 * time.Millisecond
+	progressTimeout      = 250 * time.Millisecond
 	roundIntervalPerNode = 2 * time.Millisecond
 	// ageRoundCount is the number of rounds in which the age of a rebuild doubles, so a long one causes few.
 	ageRoundCount = 8
@@ -43,7 +44,7 @@ func (r *reconciler) refreshProgress(ctx context.Context, m *cluster.Map) bool {
 	if len(targets) == 0 || now.Before(dueTime) {
 		return false
 	}
-	r.progress.RecordUsages(r.fetchUsagesOf(ctx, targets, minRoundInterval), now)
+	r.progress.RecordUsages(r.fetchUsagesOf(ctx, targets, progressTimeout), now)
 	r.progressTime = time.Now()
 	return true
 }

@@ -29,6 +29,7 @@ import (
 
 var (
 	tailBodyCount = flag.Int("tail.bodies", 0, "bodies in each lost shard of TestMeasureRebuildTail; zero skips that test")
+	tailBodySize  = flag.Int("tail.size", 16<<10, "bytes in each body of TestMeasureRebuildTail")
 	isTailTraced  = flag.Bool("tail.trace", false, "log the missing bodies of each receiver four times a second")
 )
 
@@ -75,6 +76,7 @@ func (r *tailRebuild) throttleLink(m *machine, rateShare float64) {
 // each runTime, which are the means of exponential distributions.
 func (r *tailRebuild) starveMachine(m *machine, runTime, stopTime time.Duration) {
 	r.throttleLink(m, float64(runTime)/float64(runTime+stopTime))
+	m.StartStealing()
 	var resumeUnixNano atomic.Int64
 	m.SetInjector(func(volume simcluster.Volume, _ disktest.Operation, _ string) error {
 		if volume == simcluster.VolumeBodies {
@@ -255,6 +257,12 @@ var tailFaults = map[string]func(r *tailRebuild){
 	"receiver-unresponsive": func(r *tailRebuild) {
 		r.onTarget(0, func(m *machine) { r.starveMachine(m, 20*time.Millisecond, 300*time.Millisecond) })
 	},
+	"receiver-collapses": func(r *tailRebuild) {
+		r.onTarget(0, func(m *machine) {
+			time.Sleep(tailTransferTime * 6 / 10)
+			r.throttleLink(m, 0.05)
+		})
+	},
 	"two-receivers-10%": func(r *tailRebuild) {
 		r.onTarget(0, func(m *machine) { r.throttleLink(m, 0.1) })
 		r.onTarget(1, func(m *machine) { r.throttleLink(m, 0.1) })
@@ -289,7 +297,7 @@ func TestMeasureRebuildTail(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(tailFaults)) {
 		t.Run(name, func(t *testing.T) {
-			tailCluster{nodeCount: 18, bodyCount: *tailBodyCount, bodySize: 16 << 10, memoryBytes: 1 << 30}.run(t, tailFaults[name])
+			tailCluster{nodeCount: 18, bodyCount: *tailBodyCount, bodySize: *tailBodySize, memoryBytes: 1 << 30}.run(t, tailFaults[name])
 		})
 	}
 }

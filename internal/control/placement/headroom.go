@@ -32,6 +32,12 @@ func (n *nodeLoad) getSpaceShortage(addedBytes int64) float64 {
 	return max(headroomRatio-n.getFreeRatio(addedBytes), 0)
 }
 
+// keepsHeadroom reports whether node, which has a report, would keep headroomRatio after group and the typical writes during its rebuild.
+func (p *planner) keepsHeadroom(node *nodeLoad, group cluster.GroupID) bool {
+	writeBytes := min(p.typicalWriteRatio*float64(p.shardBytes[group]), float64(node.usage.AvailableBytes))
+	return node.getSpaceShortage(p.shardBytes[group]+int64(writeBytes)) == 0
+}
+
 // replaceFillingTargets gives a rebuild another target if it would nearly fill the first, together with the writes that
 // are expected until its end, and if the other would keep its headroom despite as many writes.
 func (p *planner) replaceFillingTargets() {

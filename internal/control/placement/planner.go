@@ -75,6 +75,8 @@ type planner struct {
 	// hasFailedLinks means that some report has Usage.UnreachableNodes.
 	hasFailedLinks    bool
 	medianReceiveRate float64
+	// typicalWriteRatio is the median of receiverProgress.getWriteRatio.
+	typicalWriteRatio float64
 	shardBytes        map[cluster.GroupID]int64
 	// sharedCounts is the matrix of how many shards two nodes share. It is built on first use.
 	sharedCounts []uint16
@@ -90,6 +92,8 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 		lostSurpluses: map[string]int{},
 		downCounts:    map[string]int{},
 		shardBytes:    collectShardBytes(options.Usages),
+
+		typicalWriteRatio: options.Progress.getTypical((*receiverProgress).getWriteRatio),
 	}
 	zoneIndexes := map[string]int{}
 	for id, node := range m.Nodes {

@@ -15,16 +15,34 @@ type RebuildProgress map[cluster.NodeID]*receiverProgress
 type receiverProgress struct {
 	// The node has been a target from startTime until at least sampleTime.
 	startTime, sampleTime time.Time
-	// fetchStartTime is that of the first sample with a backlog, or zero.
-	fetchStartTime time.Time
+	// fetchStartTime is that of the first sample with a backlog, or zero. fetchStartBytes had been received by then.
+	fetchStartTime  time.Time
+	fetchStartBytes int64
 	// isSilent means that the latest sample had no answer.
 	isSilent bool
 	// usage is the latest answer. writtenBytes is the growth of the node's shards since the first one with a backlog.
 	usage        *Usage
 	writtenBytes int64
+	// samples span the period of the recent rate, and begin with the last one before it.
+	samples []progressSample
 	// shards includes those that have settled or have another target now.
 	shards map[cluster.GroupID]*shardProgress
 }
+
+type progressSample struct {
+	time          time.Time
+	receivedBytes int64
+}
+
+// The recent rate of a target is that of the last recentAgeShare of its time, and of at least minRecentTime.
+const (
+	recentAgeShare = 1.0 / 3
+	minRecentTime  = time.Second
+	// collapseFactor is how many times lower than the mean it must be to count. Short dips are common, and a new target starts from zero.
+	collapseFactor = 2
+	// It does not count either for a shard of which less than minMissingShare is missing, whose last bodies may wait for a source.
+	minMissingShare = 1.0 / 16
+)
 
 type shardProgress struct {
 	// fetchStartTime is zero until the replica has reported which bodies it lacks, and so is past its snapshot.
@@ -33,6 +51,8 @@ type shardProgress struct {
 	// initialBytes is the part of receivedBytes that precedes startTime. It is unknown while isInherited and fetchStartTime is zero.
 	initialBytes        int64
 	isStalled, hasEnded bool
+	// lacksManyBodies means that at least minMissingShare is missing.
+	lacksManyBodies bool
 	// isInherited means that an earlier control leader has chosen the target.
 	isInherited bool
 }
@@ -67,8 +87,40 @@ func (r *receiverProgress) hasEnded() bool {
 	return true
 }
 
-// getMeanRate returns the bytes per second of the node's whole time as a target.
-func (r *receiverProgress) getMeanRate() float64 { return r.getRateSince(r.startTime) }
+// getFetchRate returns the bytes per second since the node's first sample with a backlog, or in its whole time as a target if that is more.
+// The latter includes the wait for the snapshot, which in the first second would halve the rate.
+func (r *receiverProgress) getFetchRate() float64 {
+	rate, duration := r.getRateSince(r.startTime), r.sampleTime.Sub(r.fetchStartTime)
+	if !r.fetchStartTime.IsZero() && duration >= minStragglerAge/2 {
+		rate = max(rate, float64(r.countReceivedBytes()-r.fetchStartBytes)/duration.Seconds())
+	}
+	return r.limitByRecentRate(rate)
+}
+
+// limitByRecentRate returns meanRate, unless the node's rate has collapsed since.
+func (r *receiverProgress) limitByRecentRate(meanRate float64) float64 {
+	isFetching := false
+	for _, shard := range r.shards {
+		isFetching = isFetching || shard.lacksManyBodies && !shard.hasEnded
+	}
+	if !isFetching || len(r.samples) == 0 || r.sampleTime.Sub(r.samples[0].time) < minRecentTime {
+		return meanRate
+	}
+	recentRate := float64(max(r.countReceivedBytes()-r.samples[0].receivedBytes, 0)) / r.sampleTime.Sub(r.samples[0].time).Seconds()
+	return min(meanRate, collapseFactor*recentRate)
+}
+
+// recordSample keeps about maxSampleCount samples.
+func (r *receiverProgress) recordSample() {
+	const maxSampleCount = 8
+	period := max(minRecentTime, time.Duration(recentAgeShare*float64(r.sampleTime.Sub(r.fetchStartTime))))
+	if len(r.samples) == 0 || r.sampleTime.Sub(r.samples[len(r.samples)-1].time) >= period/maxSampleCount {
+		r.samples = append(r.samples, progressSample{r.sampleTime, r.countReceivedBytes()})
+	}
+	for len(r.samples) > 1 && r.sampleTime.Sub(r.samples[1].time) >= period {
+		r.samples = r.samples[1:]
+	}
+}
 
 func (r *receiverProgress) getRateSince(startTime time.Time) float64 {
 	return float64(r.countReceivedBytes()) / max(r.sampleTime.Sub(startTime), time.Millisecond).Seconds()
@@ -136,9 +188,15 @@ func (p RebuildProgress) RecordUsages(usages map[cluster.NodeID]*Usage, requestT
 			}
 			if replica, isKnown := usages[id].Replicas[group]; isKnown {
 				shard.setReceivedBytes(max(replica.ByteCount-replica.MissingBytes, 0))
-				shard.isStalled = replica.IsStalled
+				shard.isStalled, shard.lacksManyBodies = replica.IsStalled, float64(replica.MissingBytes) > minMissingShare*float64(replica.ByteCount)
 				shard.fetchStartTime, receiver.fetchStartTime = cmp.Or(shard.fetchStartTime, requestTime), cmp.Or(receiver.fetchStartTime, requestTime)
 			}
+		}
+		if receiver.fetchStartTime.Equal(requestTime) {
+			receiver.fetchStartBytes = receiver.countReceivedBytes()
+		}
+		if !receiver.fetchStartTime.IsZero() {
+			receiver.recordSample()
 		}
 	}
 }
@@ -155,12 +213,20 @@ func (r *receiverProgress) recordWrites(usage *Usage) {
 	r.usage = usage
 }
 
-// predictWriteBytes returns by how much the other shards of node grow until its rebuilds end, if both continue at their mean rates.
-// It returns zero until those rates have been measured for minPredictionAge.
+// getWriteRatio returns by how much the node's other shards have grown for each byte that it has received.
+// It returns zero until that has been measured for minWriteSampleTime.
+func (r *receiverProgress) getWriteRatio() float64 {
+	const minWriteSampleTime = 2 * time.Second
+	if r.writtenBytes <= 0 || r.sampleTime.Sub(r.fetchStartTime) < minWriteSampleTime {
+		return 0
+	}
+	return float64(r.writtenBytes) / float64(max(r.countReceivedBytes(), 1))
+}
+
+// predictWriteBytes returns by how much the other shards of node grow until its rebuilds end, up to its free space.
 func (p RebuildProgress) predictWriteBytes(node cluster.NodeID) int64 {
-	const minPredictionAge = 2 * time.Second
 	receiver := p[node]
-	if receiver == nil || receiver.writtenBytes <= 0 || receiver.sampleTime.Sub(receiver.fetchStartTime) < minPredictionAge {
+	if receiver == nil || receiver.usage == nil {
 		return 0
 	}
 	var missingBytes int64
@@ -169,8 +235,7 @@ func (p RebuildProgress) predictWriteBytes(node cluster.NodeID) int64 {
 			missingBytes += receiver.usage.Replicas[group].MissingBytes
 		}
 	}
-	writeRatio := float64(receiver.writtenBytes) / float64(max(receiver.countReceivedBytes(), 1))
-	return int64(min(writeRatio*float64(missingBytes), float64(receiver.usage.AvailableBytes)))
+	return int64(min(receiver.getWriteRatio()*float64(missingBytes), float64(receiver.usage.AvailableBytes)))
 }
 
 // ListTargets returns the nodes that still rebuild a shard, and when the latest of those became a target.
@@ -185,16 +250,16 @@ func (p RebuildProgress) ListTargets() (nodes []cluster.NodeID, startTime time.T
 	return nodes, startTime
 }
 
-// getTypicalRate returns the upper median of the mean rates, or zero with fewer than minReceiverCount.
-func (p RebuildProgress) getTypicalRate() float64 {
+// getTypical returns the upper median of getValue, or zero with fewer than minReceiverCount.
+func (p RebuildProgress) getTypical(getValue func(*receiverProgress) float64) float64 {
 	const minReceiverCount = 3
 	if len(p) < minReceiverCount {
 		return 0
 	}
-	var rates []float64
+	var values []float64
 	for _, receiver := range p {
-		rates = append(rates, receiver.getMeanRate())
+		values = append(values, getValue(receiver))
 	}
-	slices.Sort(rates)
-	return rates[len(rates)/2]
+	slices.Sort(values)
+	return values[len(values)/2]
 }

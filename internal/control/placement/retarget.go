@@ -99,8 +99,7 @@ func (p *planner) replaceTarget(group cluster.GroupID, current *nodeLoad, candid
 
 // canTakeOver excludes the earlier targets of group, so that its rebuild cannot alternate between nodes.
 func (p *planner) canTakeOver(group cluster.GroupID, candidate *nodeLoad) bool {
-	return candidate.canComplete(p.shardBytes[group]) && candidate.getSpaceShortage(p.shardBytes[group]) == 0 &&
-		!candidate.isLate && !slices.Contains(p.m.Shards[group].PreviousNodes, candidate.ID)
+	return candidate.canComplete(p.shardBytes[group]) && p.keepsHeadroom(candidate, group) && !candidate.isLate && !slices.Contains(p.m.Shards[group].PreviousNodes, candidate.ID)
 }
 
 // isBetterTarget compares recent rates. It replaces only the first target, because the sources may be what is slow.

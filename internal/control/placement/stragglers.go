@@ -9,14 +9,18 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
-// A straggler is a target whose mean rate is far below that of the others. journal/rebuild-tail.md has the measurements.
+// A straggler is a target whose rate is far below that of the others. journal/rebuild-tail.md has the measurements.
 const (
-	// An idle node takes over if the target's remaining time is this many times its own. A late target is the likely cause
-	// of its low rate. With a timely one, the sources may be.
-	lateStragglerFactor, timelyStragglerFactor = 1.5, 2
-	// A target is judged after minStragglerAge, and after minStragglerAgeShare of the shard's typical time.
-	minStragglerAge      = time.Second
-	minStragglerAgeShare = 0.25
+	// An idle node takes over if the target's remaining time is this many times its own, plus its start. A late target is the likely
+	// cause of its low rate. With a timely one, the sources may be, above all if one is late or sends another shard too.
+	lateStragglerFactor, timelyStragglerFactor, slowSourceStragglerFactor = 1.25, 1.5, 2.5
+	// minTargetStartTime is the least that a new target is assumed to need for its membership changes and its snapshot.
+	minTargetStartTime = 500 * time.Millisecond
+	// A target is judged after minStragglerAge, once a typical one would have received minSampleShare of the shard.
+	// Bodies arrive in batches, so that must also be minSampleBytes or, if that is less, maxSampleShare.
+	minStragglerAge                = 500 * time.Millisecond
+	minSampleShare, maxSampleShare = 0.125, 0.25
+	minSampleBytes                 = 32 << 20
 	// maxTargetChangeCount bounds the changes of one shard's target for speed. Only the first replaces a timely target.
 	maxTargetChangeCount = 3
 )
@@ -30,9 +34,17 @@ func (p *planner) areSourcesLate(placement *cluster.Placement) bool {
 	return !slices.ContainsFunc(placement.SourceNodes, func(id cluster.NodeID) bool { return p.nodes[id].isUp() && !p.options.LateNodes[id] })
 }
 
+// maySourcesBeSlow reports whether a source of group is late, or also sends for the rebuild of another shard.
+func (p *planner) maySourcesBeSlow(group cluster.GroupID) bool {
+	sources := filter(p.m.Shards[group].SourceNodes, func(id cluster.NodeID) bool { return p.nodes[id].isUp() })
+	return slices.ContainsFunc(sources, func(id cluster.NodeID) bool {
+		return p.nodes[id].isLate || p.nodes[id].sendWeight > p.getShardWeight(group)/(ShardVoterCount-1)
+	})
+}
+
 // replaceStragglers gives the shards of stragglers to nodes that rebuild none.
 func (p *planner) replaceStragglers() {
-	typicalRate := p.options.Progress.getTypicalRate()
+	typicalRate := p.options.Progress.getTypical((*receiverProgress).getFetchRate)
 	if typicalRate == 0 {
 		return
 	}
@@ -51,9 +63,10 @@ func (p *planner) replaceStragglers() {
 			backlogBytes += getMissingBytes(group)
 		}
 		slices.SortStableFunc(groups, func(a, b cluster.GroupID) int { return cmp.Compare(getMissingBytes(b), getMissingBytes(a)) })
+		rate := receiver.limitByRecentRate(receiver.getRateSince(receiver.fetchStartTime))
 		for _, group := range groups {
 			// The remaining time is infinite at a rate of zero.
-			if getMissingBytes(group) > 0 && p.replaceStraggler(group, node, float64(backlogBytes)/receiver.getRateSince(receiver.fetchStartTime), typicalRate) {
+			if getMissingBytes(group) > 0 && p.replaceStraggler(group, node, float64(backlogBytes)/rate, typicalRate) {
 				backlogBytes -= getMissingBytes(group)
 			}
 		}
@@ -68,20 +81,26 @@ func (p *planner) replaceStraggler(group cluster.GroupID, node *nodeLoad, remain
 		if factor = timelyStragglerFactor; countTargetChanges(placement) > 0 {
 			return false
 		}
+		if p.maySourcesBeSlow(group) {
+			factor = slowSourceStragglerFactor
+		}
 	}
 	// A target that answers is not judged by its wait for the snapshot, which the shard's leader may cause.
 	// An inherited one that has never answered may be nearly complete.
 	if shard.fetchStartTime.IsZero() && (!receiver.isSilent || shard.isInherited) {
 		return false
 	}
-	isFaster := func(rate float64) bool { return factor*float64(size)/rate+minStragglerAge.Seconds() < remainingSeconds }
+	// The next target needs about as long for its snapshot.
+	startSeconds := max(minTargetStartTime, shard.fetchStartTime.Sub(shard.startTime)).Seconds()
+	isFaster := func(rate float64) bool { return factor*float64(size)/rate+startSeconds < remainingSeconds }
+	sampleBytes := min(max(minSampleShare*float64(size), minSampleBytes), maxSampleShare*float64(size))
 	age := receiver.sampleTime.Sub(cmp.Or(shard.fetchStartTime, shard.startTime))
-	if !isFaster(typicalRate) || age < minStragglerAge || age.Seconds() < minStragglerAgeShare*float64(size)/typicalRate ||
+	if !isFaster(typicalRate) || age < minStragglerAge || age.Seconds() < sampleBytes/typicalRate ||
 		shard.isStalled || countTargetChanges(placement) >= maxTargetChangeCount || p.areSourcesLate(placement) {
 		return false
 	}
 	return p.replaceTarget(group, node, filter(p.eligible, func(candidate *nodeLoad) bool {
 		measured := p.options.Progress[candidate.ID]
-		return candidate.receiveWeight == 0 && p.canTakeOver(group, candidate) && (measured == nil || isFaster(measured.getMeanRate()))
+		return candidate.receiveWeight == 0 && p.canTakeOver(group, candidate) && (measured == nil || isFaster(measured.getFetchRate()))
 	})) != nil
 }

@@ -22,6 +22,17 @@ type modelTarget struct {
 	rate                        float64
 	snapshotTime                time.Duration
 	isLate, isSilent, isStalled bool
+	// From dipTime on, the target has dipRate for dipDuration.
+	dipTime, dipDuration time.Duration
+	dipRate              float64
+	// isCommon applies the description to the targets of all shards. hasLateSource makes one source of the shard late.
+	isCommon, hasLateSource bool
+}
+
+// getShare returns the part of its shard that the target has after duration. It is negative during the snapshot.
+func (m modelTarget) getShare(duration time.Duration) float64 {
+	dipped := min(max(duration-m.dipTime, 0), m.dipDuration)
+	return (m.rate*float64(duration-m.snapshotTime-dipped) + m.dipRate*float64(dipped)) / float64(modelShardTime)
 }
 
 // newModelRebuild returns a map that rebuilds the shards of one of 30 nodes.
@@ -49,10 +60,10 @@ func runModelRebuild(targets []modelTarget, areSourcesLate bool) (duration time.
 				continue
 			}
 			id, target := subtract(shard.Nodes, shard.SourceNodes)[0], modelTarget{rate: 1}
-			if index == observed && countTargetChanges(shard) < len(targets) {
+			if countTargetChanges(shard) < len(targets) && (index == observed || targets[0].isCommon) {
 				target = targets[countTargetChanges(shard)]
 			}
-			share := target.rate * float64(duration-startTimes[index]-target.snapshotTime) / float64(modelShardTime)
+			share := target.getShare(duration - startTimes[index])
 			m.Nodes[id].IsDown = target.isSilent
 			if options.LateNodes[id] = target.isLate; share >= 1 {
 				*shard = *shard.Settle()
@@ -66,6 +77,9 @@ func runModelRebuild(targets []modelTarget, areSourcesLate bool) (duration time.
 		}
 		for _, id := range m.Shards[observed].SourceNodes {
 			options.LateNodes[id] = areSourcesLate
+		}
+		if len(targets) > 0 && targets[0].hasLateSource && !m.Shards[observed].IsSettled() {
+			options.LateNodes[filter(m.Shards[observed].SourceNodes, func(id cluster.NodeID) bool { return !m.IsGone(id) })[0]] = true
 		}
 		options.Progress.RecordTargets(m, options.Usages, now)
 		options.Progress.RecordUsages(answers, now)
@@ -85,17 +99,24 @@ func TestStragglersLoseTheirShardsABoundedNumberOfTimes(t *testing.T) {
 		seconds        float64
 		changeCount    int
 	}{
-		"equal rates":               {nil, false, 4, 0},
-		"timely at half the rate":   {[]modelTarget{{rate: 0.5}}, false, 8, 0},
-		"timely at a quarter":       {[]modelTarget{slow}, false, 5, 1},
-		"late at 40%":               {[]modelTarget{{rate: 0.4, isLate: true}}, false, 5, 1},
-		"silent and down":           {[]modelTarget{{isSilent: true}}, false, 5, 1},
-		"two late":                  {[]modelTarget{late, late}, false, 6.25, 2},
-		"all late":                  {slices.Repeat([]modelTarget{late}, 9), false, 19.5, maxTargetChangeCount},
-		"all timely and slow":       {slices.Repeat([]modelTarget{slow}, 9), false, 17, 1},
-		"late sources":              {[]modelTarget{late}, true, 16, 0},
-		"slow snapshot":             {[]modelTarget{{rate: 1, snapshotTime: 6 * time.Second, isLate: true}}, false, 10, 0},
-		"chunks without any source": {[]modelTarget{{rate: 0.1, isStalled: true}}, false, 40, 0},
+		"equal rates":                 {nil, false, 4, 0},
+		"timely at 60%":               {[]modelTarget{{rate: 0.6}}, false, 6.75, 0},
+		"timely at half the rate":     {[]modelTarget{{rate: 0.5}}, false, 5.25, 1},
+		"collapse at half":            {[]modelTarget{{rate: 1, dipTime: 2 * time.Second, dipDuration: time.Hour, dipRate: 0.05}}, false, 7, 1},
+		"all stop":                    {[]modelTarget{{rate: 1, dipTime: 2 * time.Second, dipDuration: 5 * time.Second, isCommon: true}}, false, 9, 0},
+		"half, with a late source":    {[]modelTarget{{rate: 0.5, hasLateSource: true}}, false, 8, 0},
+		"a tenth, with a late source": {[]modelTarget{{rate: 0.1, hasLateSource: true}}, false, 5, 1},
+		"short stop":                  {[]modelTarget{{rate: 1, dipTime: 2 * time.Second, dipDuration: 750 * time.Millisecond}}, false, 4.75, 0},
+		"long stop at 95%":            {[]modelTarget{{rate: 1, dipTime: 3800 * time.Millisecond, dipDuration: 3 * time.Second}}, false, 7, 0},
+		"timely at a quarter":         {[]modelTarget{slow}, false, 5, 1},
+		"late at 40%":                 {[]modelTarget{{rate: 0.4, isLate: true}}, false, 5, 1},
+		"silent and down":             {[]modelTarget{{isSilent: true}}, false, 5, 1},
+		"two late":                    {[]modelTarget{late, late}, false, 6.25, 2},
+		"all late":                    {slices.Repeat([]modelTarget{late}, 9), false, 19.5, maxTargetChangeCount},
+		"all timely and slow":         {slices.Repeat([]modelTarget{slow}, 9), false, 17, 1},
+		"late sources":                {[]modelTarget{late}, true, 16, 0},
+		"slow snapshot":               {[]modelTarget{{rate: 1, snapshotTime: 6 * time.Second, isLate: true}}, false, 10, 0},
+		"chunks without any source":   {[]modelTarget{{rate: 0.1, isStalled: true}}, false, 40, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			duration, changeCount := runModelRebuild(test.targets, test.areSourcesLate)
