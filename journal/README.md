@@ -38,6 +38,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [capacity](capacity.md) | unequal nodes, full nodes and drains that do not fit |
 | | [map-distribution](map-distribution.md) | how the cluster map reaches 1,000 nodes |
 | | [rebuild-target-ranking](rebuild-target-ranking.md) | idle nodes first; steal time instead of probes alone |
+| | [early-target-replacement](early-target-replacement.md) | a decision after one second; collapses; the fixed waits of 90 nodes |
 | | [rebuild-tail](rebuild-tail.md) | slow receivers and sources: who takes over, and when |
 | | [pace-on-noisy-hosts](pace-on-noisy-hosts.md) | the pacer took other hosts' latency for its own harm |
 | | [pace](pace.md) | one controller on each node, on the tail of its own clients' latency |
