@@ -96,6 +96,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [scale-runs](scale-runs.md) | the figures of earlier releases on up to 1,000 nodes |
 | | [many-shards](many-shards.md) | shared heartbeats, paced rebuilds, the election storm, and where a failover's time goes |
 | | [cheap-rebuilt-replicas](cheap-rebuilt-replicas.md) | the messages and reads of a rebuilt replica; the control leader at 1,000 nodes |
+| | [rebuild-start-rate](rebuild-start-rate.md) | the p99 of a rebuild of many replicas: starts, reports and `wait-healed` |
 | | [slow-nodes](slow-nodes.md) | finding a slow or silent node without faster heartbeats |
 | | [tail-latency](tail-latency.md) | where p99 goes at peak load; weak machines, faults and saturation |
 | | [stalled-nodes](stalled-nodes.md) | the slowest requests of a kill, a pause and a catch-up; a failover in 40 ms whose timeout learns |
