@@ -73,6 +73,7 @@ No request failed, and no answer was wrong.
 
 - **A rebuild of nearly empty replicas takes 2.5 times as long.** The busiest leader sets the time: 19 s imply about 380 starts, where the mean is 288. With real data, the bodies take longer than the starts.
 - **A node with up to 80 replicas keeps its mean interval.** One of 90 nodes gives a leader one or two starts, and a zone of 15 about five. The first never waits.
+  One of 18 nodes with 24 replicas healed in 0.40, 0.52 and 0.42 s, against 0.34, 0.70 and 0.70 s on 606f8406, on a busy machine. The later build also has other changes of repair.
 - **P5.** Above 6,000 replicas the interval falls again, so that the longer intervals add up to at most five minutes. A stuck group holds one of eight slots for at most 1 s.
 - **Open: GET p99 is at its bound with 1,440 replicas per node,** and above it in the slowest 5 s. One run of three had 2.2 over the later seconds. The bound there is 4 ms, and 25 requests decide a window of 5 s.
   In the timelines, the remaining slow requests gather in three places: the first 0.2 s, when the map change wakes every leader; the collections, which the rebuild's allocations make more frequent;
