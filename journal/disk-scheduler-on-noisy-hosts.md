@@ -65,6 +65,15 @@ The real store, alternately, three runs each:
 
 **The cost:** a disk that repair drives at its full speed adds 1.5 to 2 ms to a client's write, where it added 0.5. In the model that is a p50 ratio of 1.9 to 2.1, and of 1.2 to 1.9 at the 300 MB/s of a link.
 
+Three nodes on **one** virtual disk of an idle machine pay that three times, since no scheduler sees the others (`heal --scenario single-replica --objects 40000`, alternately, both without a pacer):
+
+| | Healed, s | PUT p50 ratio | PUT p99 ratio |
+|---|---|---|---|
+| Before; a third run reached the timeout of 55 s on a disturbed host | 10.5, 6.1 | 1.39, 1.56 | **4.4, 3.7** |
+| After; the first on that host | 4.3, 3.0, 2.8 | **2.93, 3.30, 2.40** | **13.8, 2.03**, 0.57 |
+
+So the yield had kept p50 there. Half the backlog on a disk with the log might do so too, but would leave one piece in flight on the noisy hosts. It was not tried.
+
 With a real limit and no controller above the scheduler, in the model. Cells cover a receiver and a source, with and without the log:
 
 | Disk | Share of what clients leave | Write p50 ratio | Worst p99 ratio, before; after |
