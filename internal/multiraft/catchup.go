@@ -16,7 +16,7 @@ const catchUpPageBytes = 64 << 10
 type catchUpState struct {
 	// page is nil outside sendPage.
 	page []*raftpb.Entry
-	// lastEntry ends the latest page. Each append to that follower needs its term.
+	// lastEntry ends the latest page, or is the latest entry that Term has read. Each append to that follower needs its term.
 	lastEntry EntryID
 	// isReadDue means that a follower may be waiting for a page.
 	isReadDue, isReading bool

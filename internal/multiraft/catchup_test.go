@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -52,5 +53,23 @@ func TestFollowerGetsASnapshotIfTheLogIsTruncatedBeforeItsRead(t *testing.T) {
 		<-c.nodes[leader].host.writer.readSlot
 		require.Equal(t, append(values, "last"), c.readValues(follower))
 		c.waitUntil("the leader has sent a snapshot", func() bool { return c.getGroup(leader).GetStatus().SentSnapshotCount == 1 })
+	})
+}
+
+func TestTermOfAnEvictedEntryIsReadOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leader, _, _ := startLaggingFollower(t)
+		group := c.getGroup(leader)
+		_, err := callInGroup(t.Context(), group, func() struct{} {
+			s := &group.storage
+			index := s.getFirstCachedIndex() - 1
+			assert.True(t, s.isEvicted(index))
+			term, err := s.Term(index)
+			assert.NoError(t, err)
+			assert.Equal(t, s.state.Term, term)
+			assert.Less(t, testing.AllocsPerRun(100, func() { _, _ = s.Term(index) }), 1.0, "a read of the log allocates its entry")
+			return struct{}{}
+		})
+		require.NoError(t, err)
 	})
 }

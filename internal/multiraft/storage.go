@@ -60,6 +60,10 @@ func (s *storage) Term(index uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if s.isEvicted(index) {
+		// Raft asks again for each acknowledgement, and a resumed follower sends hundreds at once.
+		s.catchUp.lastEntry = getEntryID(entries[0])
+	}
 	return entries[0].GetTerm(), nil
 }
 
