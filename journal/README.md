@@ -100,6 +100,8 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [slow-nodes](slow-nodes.md) | finding a slow or silent node without faster heartbeats |
 | | [tail-latency](tail-latency.md) | where p99 goes at peak load; weak machines, faults and saturation |
 | | [stalled-nodes](stalled-nodes.md) | the slowest requests of a kill, a pause and a catch-up; a failover in 40 ms whose timeout learns |
+| | [failover-on-busy-machines](failover-on-busy-machines.md) | the second of a kill on 90 machines: a split vote, a gateway without a map, and a starved survivor |
+| | [catch-up-and-bad-source](catch-up-and-bad-source.md) | what keeps a resumed node and two quick restarts above the latency bound |
 | | [cost-at-scale](cost-at-scale.md), [cold-start](cold-start.md), [shard-count](shard-count.md) | predicted routes, kept connections, idle nodes and cold starts; whether splits would pay |
 | | [overload-limit](overload-limit.md) | what refusals cost, and writes that queue for memory |
 | | [online-splits](online-splits.md) | rows through the child's log, and links to bodies |

@@ -92,6 +92,6 @@ Distance was simulated, since that kernel has no `netem`. Six nodes with twelve 
 ## Open
 
 - **`overflow`** still has requests of 10 to 36 ms in the first 70 ms, and again when the resumed node finishes its applies, after 250 to 600 ms. That happened with twelve processors too. Its 24 shards then locate and fetch their small bodies together,
-  which cost each source about 45 and 145 ms of CPU time for 28,000 bodies in a profile. That would fit, but was not isolated. A bound on a source's concurrent batches of small bodies is untried.
+  which cost each source about 45 and 145 ms of CPU time for 28,000 bodies in a profile. That would fit, but was not isolated. [Later runs](catch-up-and-bad-source.md) refuted it.
 - The resumed node applies up to 1 MiB of each log at once, which takes 200 to 460 ms with all its groups together. Clients of its own gateway would wait, and the scenario has none.
 - A process takes either about 0.1 s or 0.5 to 1 s from its start until it opens its groups. The cause was not found.
