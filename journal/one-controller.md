@@ -40,7 +40,7 @@ Ratios are for the wiped node's shards from the third second on, and rest on 200
 
 - **Wrong guess: the latency controller is the limit at 6,000 PUT/s.** On these hosts, which withheld 6 to 12%, it cost little. It does hold the stragglers at full size, and most receivers at 15,000 PUT/s.
 - **The disk scheduler enforced a false limit** on two or three of eight receivers in each run that had it. [That is fixed separately](bug-random-pauses-are-taken-for-a-limit.md).
-- **The windows are needed.** Without an effective one, the rate is no higher and the bound is missed. These machines deliver about 230 MiB/s beside their clients whatever the window, because their tunnel uses their cores.
+- **The windows are needed.** Without an effective one, the rate is no higher than with a factor of 2, and the bound is missed. These machines deliver about 230 MiB/s beside their clients whatever the window, because their tunnel uses their cores.
 - **Every straggler was a receiver whose host withheld 36 to 45% of its time,** so the rest of the gain had to come from the choice of targets.
 
 The trial pauses ended the false decreases: none, against nine. But they need 0.4 s for a verdict, and in the model a disk that slows after a burst then has a p99 ratio of 2.5, or at 40 MiB/s a p50 ratio of 47.

@@ -148,3 +148,60 @@ No answer was wrong. The volumes were nearly full in the last two runs, which fo
 
 **Why the last were last.** In the first run one receiver had a false disk limit, with 8.7 batches waiting for it, and another had taken over a shard at 3 s. In the second, one had two shards, and the controller held the last at 50 MiB/s with half of its cores idle.
 At 15,000 PUT/s the controller and the disk scheduler held nearly all. So the machines waited, and [the coordination changed](one-controller.md).
+
+## At 74b0af65, on the same cluster
+
+This has the [removal of the latency controller](one-controller.md) and the first [fix of the disk scheduler](disk-scheduler-on-noisy-hosts.md), and not yet the pause or the new choice of targets. Its runs lay between those above, after restarts of all nodes.
+
+| PUT/s | 6,000 | 6,000 | 15,000 | none |
+|---|---|---|---|---|
+| Lost bodies | 303,000 | 309,000 | 302,000 | 284,000 |
+| **Healed, s** | **over 14** | **6.5** | **9.6** | 3.5 |
+| Receivers with all bytes: half, 90%, the last; s | 4.5, 6, over 14 | 4, 5.5, 6.5 | 6.5, 8, 9.5 | 2.5, 3, 3.5 |
+| Repaired MiB/s each | 181 | 200 | 157 | 290 |
+| PUT and GET p99 ratio in the slowest 5 s | 1.06, 0.76 | 1.95, 1.52 | 1.04, 0.63 | |
+
+So these two changes took a receiver from 155 to 168 MiB/s to 181 to 200 at 6,000 PUT/s, and from 62 to 157 at 15,000. The last receiver of the first run is the case of [the pause](one-controller.md#the-pause).
+
+## At 48e879a4, with all changes of the pacing and the targets
+
+A new cluster, with requests in rotation over all 90 gateways, including the killed one. **These hosts were much busier:** they withheld 13 to 17% on average, and 27 to 41% on the worst tenth.
+Plain TCP delivered 87 to 466 MiB/s in 30 trios, with a median of 272; a tenth had at most 130. The zone is a second cluster on the same machines, and its limit is that of its 75 sources.
+
+| Wiped; PUT/s | node; 6,000 | node; 6,000 | node; 6,000 | node; 6,000 | node; 15,000 | zone of 15; 6,000 |
+|---|---|---|---|---|---|---|
+| Lost bodies | 287,000 | 296,000 | 300,000 | 310,000 | 316,000 | 1,300,000 |
+| **Healed, s** | **7.5** | **7.8** | **9.2** | **8.6** | **12.2** | **17.7** |
+| Goal; limit, s | 6; 3.0 | 6; 3.0 | 6; 3.1 | 6; 3.2 | 8; 3.6 | 12; 4.2 |
+| First 1% of its bytes: half of the receivers, 90%, the last; s | 1.5, 2, 3 | 1, 1.5, 3 | 1, 1.5, 1.5 | 1, 2, 2.5 | 1.5, 8, 11 | 1.5, 2, 2.5 |
+| Half of its bytes | 3, 4.5, 5 | 3, 4, 5 | 3, 4, 5 | 2.5, 4.5, 6.5 | 4, 10.5, 12.5 | 7, 8.5, 9.5 |
+| All of its bytes | 4.5, 6, 7.5 | 4.5, 5.5, 8 | 4, 6, 8.5 | 4, 6.5, 8.5 | 6, 13, 13 | 13, 15, 17.5 |
+| Receivers up to the 90%: user, kernel, disk wait, withheld, idle; % | 19, 39, 4, 5, 34 | 18, 39, 4, 5, 34 | 16, 37, 5, 9, 32 | 19, 40, 3, 9, 29 | 20, 41, 4, 10, 24 | 16, 35, 5, 15, 30 |
+| Their disks busy, %; repaired MiB/s each | 29; 203 | 30; 201 | 33; 195 | 32; 195 | 36; 139 | 40; 85, and as much sent |
+| Their batches that wait for a source, the disk; mean count | 10.1, 0.7 | 10.1, 0.9 | 9.8, 1.0 | 10.3, 0.5 | 8.8, 1.2 | 11.2, 0.4 |
+| Sources' senders that wait for credit, the rate, the socket; mean count | 0.43, 0.09, 0.22 | 0.56, 0.08, 0.13 | 0.46, 0.09, 0.26 | 0.56, 0.09, 0.23 | 0.38, 0.13, 0.27 | 3.2, 1.6, 0.2 |
+| PUT p50 and p99 before, ms | 27, 98 | 19, 130 | 28, 127 | 24, 108 | 35, 228 | 23, 168 |
+| PUT p99 in the two seconds of the kill, ms | 157, 288 | 199, 95 | 141, 107 | 112, 91 | **305**, 231 | **463**, 279 |
+| PUT, GET p50 ratio from the third second | 0.91, 0.93 | 1.10, 1.06 | 0.85, 0.94 | 1.02, 1.20 | 0.94, 0.92 | 1.73, 1.68 |
+| Their p99 ratio from the third second | 1.05, 1.46 | 1.37, 1.17 | 1.42, 1.16 | 1.63, 1.27 | 1.07, 1.05 | 1.50, 1.53 |
+| The same with the first two | 1.45, 1.46 | 1.30, 1.17 | 1.27, 1.16 | 1.56, 1.16 | 1.14, 1.05 | 1.58, 1.64 |
+| The same in the slowest 5 s | 1.45, 1.60 | 1.37, 1.17 | 1.45, 1.16 | 1.76, 1.40 | 1.27, 1.21 | 1.82, 1.89; p50 **2.09** |
+
+- No request of these runs failed, and no answer was wrong. Two control runs had p99 ratios of 0.54 to 0.99.
+- Eleven generators then read their 6.3 million preloaded objects back without an error. The other four reached the test's timeout of 150 s.
+- The volumes were nearly full at 15,000 PUT/s. Its receivers after 8 s were mostly the emptied nodes, which fits [moves away from full ones](bug-rebuild-fills-its-receivers.md), and some continued after the cluster was healed.
+- A second run at 15,000 PUT/s filled them: 11,467 PUTs failed, the listed ones with 507, and it had not healed after 19 s. Its p99 ratios were **2.5 and 3.1**.
+- Two zones of 5 in 30 machines, at 5ea3a86c, healed in 15.4 s and over 22 s, at PUT p99 ratios of **2.3 and 3.3**. In the first, three machines waited for their disks at once for 25 to 54% of two seconds.
+  In the second, the withheld share of three went from under 20% to about 60%. The rebuild's own load on shared hosts may have caused both.
+
+### What stands in the way
+
+A rebuild takes 2.5 to 3 times the limit of the median link. Half of the receivers finish within 1.5 times, and the rest is the machines' spread.
+
+1. **A shard has one receiver and two sources.** 6 s need 155 MiB/s on all 24, and a fifth of these machines delivered under 180 by plain TCP without any clients.
+   The last receivers were successors that began at 2 to 3 s, two with 27 and 35% withheld that had seemed fast at the plan, and one whose sources had 26 and 52%.
+   Only several receivers for one shard, or smaller shards, can average that out.
+2. **The first bodies arrive after 1 to 1.5 s,** which the election, the plan and the snapshot take on these machines. The simulation has no fixed wait there.
+3. **A receiver gets 200 of the 253 MiB/s that clients leave of the median link.** Without an effective window the rate was [hardly higher](one-controller.md#two-designs), and latency doubled.
+   In the zone every node also sends, and p50 is already at 1.7 to 2.1 times with 30% of the cores idle. So there the bound is the limit, and only less processor time per byte would help.
+   Kavrel itself used 1.0 of the 2.0 busy cores, against 0.6 of 1.1 before the wipe; the rest is mostly the machines' tunnel.
