@@ -26,7 +26,7 @@ type Survey struct {
 type Progress struct {
 	// Every change that was acknowledged before CompleteUnixMilli has been delivered. It is zero if no such time is known.
 	CompleteUnixMilli int64
-	// UnknownShardCount counts the shards that have not answered, or lack their queue of a replication. The sums omit them.
+	// UnknownShardCount counts the shards that have not answered, or have not started their queue of a replication. The sums omit them.
 	UnknownShardCount                                 int
 	EventCount, EventBytes, FailedCount, DroppedCount int64
 	// Error and GapReason are those of any one queue that has them.
@@ -96,6 +96,7 @@ func (s *Survey) GetReplicationProgress(bucket *cluster.Bucket) Progress {
 }
 
 // ListReplicationQueues returns the queue of a replicated bucket in each shard, or nil where that is unknown.
+// A queue that is still paused counts as unknown, because it lacks every change but deletions until its scan has started.
 func (s *Survey) ListReplicationQueues(bucket *cluster.Bucket) map[cluster.GroupID]*object.FeedQueue {
 	id, queues := object.GetReplicationQueueID(bucket), make(map[cluster.GroupID]*object.FeedQueue, len(s.results))
 	for shard, result := range s.results {
@@ -103,7 +104,7 @@ func (s *Survey) ListReplicationQueues(bucket *cluster.Bucket) map[cluster.Group
 		if result == nil {
 			continue
 		}
-		if index, isFound := slices.BinarySearchFunc(result.FeedQueues, id, func(queue object.FeedQueue, id object.FeedQueueID) int { return queue.ID.Compare(id) }); isFound {
+		if index, isFound := slices.BinarySearchFunc(result.FeedQueues, id, func(queue object.FeedQueue, id object.FeedQueueID) int { return queue.ID.Compare(id) }); isFound && !result.FeedQueues[index].IsPaused {
 			queues[shard] = &result.FeedQueues[index]
 		}
 	}

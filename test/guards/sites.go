@@ -27,6 +27,8 @@ func listSiteGuards() []guard {
 			"internal/shard/feed.go", " || operation.IsDestinationRecovered", " || false", nameScenario("TestRecoveryOfTheDestinationIsAGapUntilAComparison")},
 		{"P8", "a grant follows the changes that preceded it",
 			"internal/s3/siteapi/roles.go", "!includesGrants && (", "false && (", nameScenario("TestGrantFollowsTheChangesThatPrecededIt")},
+		{"P8", "a paused queue is not complete",
+			"internal/feed/progress.go", " && !result.FeedQueues[index].IsPaused", "", namePackageTest("feed", "TestPausedQueueHasNoProgress")},
 		{"P8", "a late attempt changes nothing",
 			"internal/shard/import.go", "stored != nil && !operation.Stamp.Supersedes(stored.Stamp)", "false", convergence},
 		{"P8", "a deletion only hides",
