@@ -8,7 +8,7 @@
 
 **Fix.** From the approval of its source, a bucket has a paused queue in each shard. It records each removal, by a client or a lifecycle rule, of a version that precedes the promotion.
 The bucket's next replication to a Kavrel cluster takes the queue's ID, and so sends those deletions as ordinary events. The first site only hides the versions, and a grant waits for them as for any change.
-A write that only the first site has is never in that queue, because the second site cannot remove a version that it lacks.
+A write that only the first site has is never in that queue, because the second site cannot remove a version that it lacks. It can remove [another with the same ID](bug-deletion-hides-other-content.md).
 
 | Option | Verdict |
 |---|---|

@@ -118,7 +118,9 @@ func (r *sender) deliverEvent(ctx context.Context, event *object.FeedEvent) erro
 	}
 	name := object.VersionName{Key: event.Key, Sequence: event.Sequence}
 	version, stamp, err := r.feed.ReadVersion(r.queue.ID, name)
-	deleteVersion := func(ctx context.Context, _ func()) error { return remote.DeleteVersion(ctx, name, stamp) }
+	deleteVersion := func(ctx context.Context, _ func()) error {
+		return remote.DeleteVersion(ctx, name, event.Deleted, stamp)
+	}
 	// The absence of a version may be a loss. If it is a deletion, that has its own event.
 	switch {
 	case err != nil:

@@ -52,7 +52,7 @@ func (t *transaction) keepDeletions(queue *object.FeedQueue) {
 		n := name{queue.ID.Bucket, event.Key}
 		// An import may have restored the version since.
 		if event.Kind.IsDeletion() && t.findBySequence(n, event.Sequence) == nil && t.findHidden(n, event.Sequence) == nil {
-			tombstone := &versionRow{IsTombstone: true, HiddenUnixMilli: t.command.UnixMilli, DeletionTerm: event.Term + 1}
+			tombstone := &versionRow{IsTombstone: true, HiddenUnixMilli: t.command.UnixMilli, DeletionTerm: event.Term + 1, DeletedDigest: event.Deleted.Digest}
 			tombstone.Sequence = event.Sequence
 			t.set(makeHiddenKey(t.shard, n, event.Sequence), tombstone)
 		}
@@ -63,7 +63,8 @@ func (t *transaction) keepDeletions(queue *object.FeedQueue) {
 // isDeletionKept reports whether hidden, which may be nil, is the tombstone of an unreplicated deletion that outranks
 // operation. That of an earlier failback does not: the version has been an extra one of the other site since.
 func (t *transaction) isDeletionKept(hidden *versionRow, operation *object.Import) bool {
-	return hidden != nil && operation.Stamp.Approval != 0 && hidden.DeletionTerm > max(operation.Updates.GetLatest(), t.bucket.ReplicationTerm)
+	return hidden != nil && operation.Stamp.Approval != 0 && hidden.DeletionTerm > max(operation.Updates.GetLatest(), t.bucket.ReplicationTerm) &&
+		operation.Version.MatchesContentDigest(hidden.DeletedDigest)
 }
 
 // mayArriveAgain reports whether r is the tombstone of an unreplicated deletion whose version the source of replica,

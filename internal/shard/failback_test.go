@@ -17,25 +17,32 @@ func (f *fixture) becomeReplica() {
 	f.syncBucket()
 }
 
+func newImportOfVersion(version *object.Version, position uint64) *object.Import {
+	operation := newImport(version.Sequence, position)
+	operation.Version = *version
+	return operation
+}
+
 func TestFencedQueueKeepsEachDeletionBeforeAnyVersionArrives(t *testing.T) {
 	f := newFixture(t)
 	queue := f.startReplication()
 	id := f.put(importedKey, 10).VersionID
+	stored := f.get(importedKey, id).Version
 	for index := range object.MaxPageSize {
 		f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: fmt.Sprint(index)}}}})
 	}
 	f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: importedKey, VersionID: id}}}})
 	f.becomeReplica()
-	require.ErrorIs(t, f.sendImport(newImport(object.Sequence(id), 1), true), object.ErrServiceUnavailable)
+	require.ErrorIs(t, f.sendImport(newImportOfVersion(stored, 1), true), object.ErrServiceUnavailable)
 	f.updateFeed(object.UpdateFeed{Queue: queue, KeepsDeletions: true})
 	require.Zero(t, f.machine.GetState().FeedQueueCount)
 
 	f.now = f.now.AddDate(1, 0, 0)
 	f.runMaintenance()
-	require.Nil(t, f.sendImport(newImport(object.Sequence(id), 1), true))
+	require.Nil(t, f.sendImport(newImportOfVersion(stored, 1), true))
 	require.ErrorIs(t, f.get(importedKey, id).Error, object.ErrNoSuchVersion)
 
-	updated := newImport(object.Sequence(id), 2)
+	updated := newImportOfVersion(stored, 2)
 	updated.Updates.LegalHold = f.bucket.Term + 1
 	require.Nil(t, f.sendImport(updated, true))
 	require.Nil(t, f.get(importedKey, id).Error)
@@ -104,10 +111,11 @@ func TestVersionThatPrecedesTheFenceIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.startReplication()
 	id := f.put(importedKey, 10).VersionID
+	stored := f.get(importedKey, id).Version
 	f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: importedKey, VersionID: id}}}})
-	require.ErrorIs(t, f.sendImport(newImport(object.Sequence(id), 1), true), object.ErrServiceUnavailable)
+	require.ErrorIs(t, f.sendImport(newImportOfVersion(stored, 1), true), object.ErrServiceUnavailable)
 	f.becomeReplica()
-	require.Nil(t, f.sendImport(newImport(object.Sequence(id), 1), true))
+	require.Nil(t, f.sendImport(newImportOfVersion(stored, 1), true))
 	require.ErrorIs(t, f.get(importedKey, id).Error, object.ErrNoSuchVersion)
 }
 
@@ -190,4 +198,15 @@ func TestReplicatedVersionRefusesEarlierSettings(t *testing.T) {
 	f.bucket.Revision++
 	require.Nil(t, f.sendImport(newImport(5, 1), true))
 	f.requireFailure(late, object.ErrStaleBucket)
+}
+
+func TestUnreplicatedDeletionRefusesNoOtherContentWithItsSequence(t *testing.T) {
+	f := newFixture(t)
+	f.startReplication()
+	id := f.put(importedKey, 20).VersionID
+	f.deleteVersionByID(id)
+	f.becomeReplica()
+	require.Nil(t, f.sendImport(newImport(object.Sequence(id), 1), true))
+	require.Nil(t, f.get(importedKey, id).Error)
+	f.requireConsistentRows()
 }

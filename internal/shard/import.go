@@ -78,8 +78,10 @@ func (t *transaction) adoptState(row *versionRow, operation *object.Import) (isC
 
 func (t *transaction) importDeletion(operation *object.Import, visible, hidden *versionRow) {
 	if visible != nil {
-		visible.Stamp = operation.Stamp
-		t.hideVersion(t.name, visible)
+		if visible.MatchesContentDigest(operation.Deleted.Digest) {
+			visible.Stamp = operation.Stamp
+			t.hideVersion(t.name, visible)
+		}
 		return
 	}
 	// The source never sends the version again, so the tombstone of an unreplicated deletion becomes an ordinary one.

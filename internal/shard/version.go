@@ -35,6 +35,8 @@ type versionRow struct {
 	DeletionTerm uint32             `cbor:"227,keyasint,omitempty"`
 	// ExpiredSequence, in a lifecycle rule's delete marker, is that of the version which has expired. It needs cluster.Version5.
 	ExpiredSequence object.Sequence `cbor:"228,keyasint,omitempty"`
+	// DeletedDigest, which is set with DeletionTerm, is the object.DeletedState.Digest of that deletion.
+	DeletedDigest uint64 `cbor:"229,keyasint,omitempty"`
 }
 
 func (r *versionRow) isInHistory() bool { return r.IsNoncurrent || r.IsDeleteMarker }

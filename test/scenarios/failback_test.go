@@ -331,3 +331,26 @@ func TestScanSendsAVersionWhoseEventIsDeliveredButNotAcknowledged(t *testing.T) 
 		f.requireModelVersions(f.objects)
 	})
 }
+
+func TestReplicatedDeletionKeepsOtherContentWithItsVersionID(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
+		m := f.GetMachine(0)
+		f.replicateToSelf(m)
+		f.waitForModel(m)
+		source := f.getReplicaStatus(m).Source
+		f.RemoteLink.MaxConnectionBytes.Store(1)
+		target := f.putVersion(m, "key")
+		sequence, err := strconv.ParseUint(strings.TrimPrefix(target, "key?versionId="), 16, 64)
+		require.NoError(t, err)
+		// Both buckets share one log, so only a forged call can give the replica an empty version with that ID.
+		other := &siteapi.Version{Key: "key", Stamp: 1}
+		other.Sequence, other.HasVersionID, other.ETag = object.Sequence(sequence), true, "etag"
+		encoded := siteapi.EncodeRequest(&siteapi.Request{Source: source, Put: other})
+		require.Equal(t, http.StatusOK, f.sendToReplica(m, http.MethodPost, "?"+siteapi.ReplicaSelector+"="+sigv4.HashPayload(encoded), encoded).Status)
+		f.requireStatus(http.StatusNoContent, m, http.MethodDelete, target, nil)
+		f.RemoteLink.MaxConnectionBytes.Store(0)
+		f.waitForModel(m)
+		require.Equal(t, http.StatusOK, f.sendToReplica(m, http.MethodGet, "/"+target, nil).Status)
+		require.Len(t, requireAdminCall(t, m, adminapi.ListExtraVersions, modelReplication).Versions, 1)
+	})
+}

@@ -104,8 +104,9 @@ type FeedEvent struct {
 	Sequence  Sequence `cbor:"5,keyasint,omitempty"`
 	// IsFailed means that a delivery has failed for a reason that concerns only this event. It is retried.
 	IsFailed bool `cbor:"6,keyasint,omitempty"`
-	// Term is the cluster.Bucket.Term of a deletion in the queue of a replication.
-	Term uint32 `cbor:"14,keyasint,omitempty"`
+	// Term, which is the cluster.Bucket.Term, and Deleted are set for a deletion in the queue of a replication.
+	Term    uint32       `cbor:"14,keyasint,omitempty"`
+	Deleted DeletedState `cbor:"15,keyasint,omitzero"`
 
 	// The other fields are set only for a webhook. VersionID is zero in a bucket without versioning.
 	VersionID VersionID `cbor:"7,keyasint,omitempty"`

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"net/http"
 	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kavrel/kavrel/internal/base/codec"
 )
 
 // MaxImportedSequence leaves room for the sequences that a bucket allocates above an imported one.
@@ -46,6 +50,14 @@ type Import struct {
 	IsDeletion bool `cbor:"4,keyasint,omitempty"`
 	// Updates are those of the source's clients.
 	Updates UpdateTerms `cbor:"5,keyasint,omitzero"`
+	// Deleted is set with IsDeletion.
+	Deleted DeletedState `cbor:"6,keyasint,omitzero"`
+}
+
+// DeletedState describes a version as its site has deleted it.
+type DeletedState struct {
+	// Digest is a result of Version.ComputeContentDigest, because two clusters can assign the same sequence.
+	Digest uint64 `cbor:"1,keyasint,omitempty"`
 }
 
 // UpdateTerms says when the clients of one site have last changed each mutable part of a version. A value is one above
@@ -154,6 +166,16 @@ type CompleteTime struct {
 func (v *Version) HasSameContent(other *Version) bool {
 	return v.Sequence == other.Sequence && v.IsDeleteMarker == other.IsDeleteMarker && v.Size == other.Size && v.ETag == other.ETag &&
 		bytes.Equal(v.Checksum.Value, other.Checksum.Value)
+}
+
+// ComputeContentDigest returns a nonzero hash of the fields that HasSameContent compares, other than Sequence.
+func (v *Version) ComputeContentDigest() uint64 {
+	return xxh3.Hash(append(codec.Marshal([]any{v.IsDeleteMarker, v.Size, v.ETag}), v.Checksum.Value...)) | 1
+}
+
+// MatchesContentDigest reports whether digest is that of v. A zero digest matches any content.
+func (v *Version) MatchesContentDigest(digest uint64) bool {
+	return digest == 0 || digest == v.ComputeContentDigest()
 }
 
 // AdoptState takes from source what a client can change in an existing version, and reports whether that differed.

@@ -63,8 +63,8 @@ type Destination interface {
 	OrdersByArrival() bool
 	// PutVersion returns once the destination durably has version, or a later state of it.
 	PutVersion(ctx context.Context, version *Version, open OpenContent) error
-	// DeleteVersion follows only a delete event. The version may never have been sent.
-	DeleteVersion(ctx context.Context, name object.VersionName, stamp uint64) error
+	// DeleteVersion follows only a delete event. The version may never have been sent, and another one may have its name.
+	DeleteVersion(ctx context.Context, name object.VersionName, deleted object.DeletedState, stamp uint64) error
 	// Compare reports for each of up to 256 versions, sorted by key, whether PutVersion would change the destination.
 	Compare(ctx context.Context, versions []*Version) (areDifferent []bool, err error)
 	// ListVersions returns a page of the replicated versions, and the marker of the next page or "". It returns

@@ -122,8 +122,8 @@ func (b *kavrelBucket) PutVersion(ctx context.Context, version *destination.Vers
 	return err
 }
 
-func (b *kavrelBucket) DeleteVersion(ctx context.Context, name object.VersionName, stamp uint64) error {
-	version := &destination.Version{Key: name.Key, Stamp: stamp}
+func (b *kavrelBucket) DeleteVersion(ctx context.Context, name object.VersionName, deleted object.DeletedState, stamp uint64) error {
+	version := &destination.Version{Key: name.Key, Stamp: stamp, Deleted: deleted}
 	version.Sequence = name.Sequence
 	return b.execute(ctx, &siteapi.Request{Delete: version})
 }

@@ -279,7 +279,7 @@ func (b *plainBucket) putObject(ctx context.Context, version *destination.Versio
 
 // DeleteVersion is called only if the key has no version left. It puts a delete marker above the current copy,
 // unless that has arrived after stamp.
-func (b *plainBucket) DeleteVersion(ctx context.Context, name object.VersionName, stamp uint64) error {
+func (b *plainBucket) DeleteVersion(ctx context.Context, name object.VersionName, _ object.DeletedState, stamp uint64) error {
 	err := b.checkKey(ctx, name.Key)
 	var header http.Header
 	if err == nil {

@@ -51,7 +51,7 @@ type Request struct {
 	Settings *cluster.Bucket `cbor:"3,keyasint,omitzero"`
 	// Put is followed by the FrameContent of its content, from Transfer.Offset on, if IsNew is set.
 	Put *Version `cbor:"4,keyasint,omitzero"`
-	// Delete has only Key, Sequence and Stamp.
+	// Delete has only Key, Sequence, Stamp and Deleted.
 	Delete            *Version   `cbor:"5,keyasint,omitzero"`
 	Compare           []*Version `cbor:"6,keyasint,omitempty"`
 	CompleteUnixMilli *int64     `cbor:"7,keyasint,omitzero"`

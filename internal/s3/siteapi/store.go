@@ -109,10 +109,10 @@ func (s *Store) storeVersion(ctx context.Context, version *Version, content io.R
 	return s.runCommand(ctx, &object.Command{Key: version.Key, Import: s.newImport(version)}, nil)
 }
 
-// HideVersion applies a delete event to the version with the Key, Sequence and Stamp of version.
+// HideVersion applies a delete event to the version with the Key, Sequence, Stamp and Deleted of version.
 func (s *Store) HideVersion(ctx context.Context, version *Version) error {
 	operation := s.newImport(&Version{Version: object.Version{Summary: object.Summary{Sequence: version.Sequence}}, Stamp: version.Stamp})
-	operation.IsDeletion = true
+	operation.IsDeletion, operation.Deleted = true, version.Deleted
 	return s.runCommand(ctx, &object.Command{Key: version.Key, Import: operation}, nil)
 }
 

@@ -26,6 +26,8 @@ type Version struct {
 	Updates object.UpdateTerms `cbor:"227,keyasint,omitzero"`
 	// SettingsRevision is a cluster.Bucket.Revision of the source that covers each setting which has preceded this state.
 	SettingsRevision uint64 `cbor:"228,keyasint,omitempty"`
+	// Deleted is set only in Request.Delete.
+	Deleted object.DeletedState `cbor:"229,keyasint,omitzero"`
 }
 
 // validate refuses a version that no client could have written, and that later reads might fail on.

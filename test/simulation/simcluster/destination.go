@@ -105,7 +105,7 @@ func (d *Destination) PutVersion(ctx context.Context, version *destination.Versi
 }
 
 // DeleteVersion leaves a tombstone.
-func (d *Destination) DeleteVersion(ctx context.Context, name object.VersionName, stamp uint64) error {
+func (d *Destination) DeleteVersion(ctx context.Context, name object.VersionName, _ object.DeletedState, stamp uint64) error {
 	return d.call(ctx, name.Key, func() {
 		if version := d.versions[name]; stamp >= version.Stamp {
 			version.Key, version.Sequence, version.Stamp, version.IsDeleted = name.Key, name.Sequence, stamp, true
