@@ -19,7 +19,7 @@ A write that only the first site has is never in that queue, because the second 
 | Send the queue to any destination | Another store would put a delete marker above an object of its own. |
 
 **Cost.** A replica has one more row for each shard. A promoted bucket that is never replicated keeps the names of its deleted versions, in at most half of the feed's limit,
-and `erase-deleted` waits for them until `replication remove --failback`. A legal hold that only the first site had set does not keep a version that the second has deleted beyond the undelete period.
+and `erase-deleted` waits for them until `replication remove --failback`. An [unreplicated lock](bug-failback-hides-locked-version.md) outranks the deletion.
 
 **Still open.** A full queue drops deletions, here as in any replication, and reports the gap `overflow`. Deferring grants until `verify` would only delay that disclosure, because a replica takes no client's deletion.
 

@@ -67,6 +67,15 @@ func (t *transaction) isDeletionKept(hidden *versionRow, operation *object.Impor
 		operation.Version.MatchesContentDigest(hidden.DeletedDigest)
 }
 
+// hasUnreplicatedLock reports whether a client of this site has given r an active lock that the site of deleted has
+// neither received nor replaced. As in adoptState, no later write replaces a compliance retention.
+func (r *versionRow) hasUnreplicatedLock(deleted object.DeletedState, nowUnixMilli int64) bool {
+	lock, isRetentionReplaced := r.Attributes.Lock, r.Updates.Retention <= deleted.Updates.Retention
+	isHeld := lock.LegalHold == object.LegalHoldOn && r.Updates.LegalHold > deleted.Updates.LegalHold
+	isRetentionUnknown := r.Updates.Retention != 0 && lock.Retention != deleted.Retention
+	return isHeld || isRetentionUnknown && !lock.Retention.AllowsChange(object.Retention{}, nowUnixMilli, isRetentionReplaced)
+}
+
 // mayArriveAgain reports whether r is the tombstone of an unreplicated deletion whose version the source of replica,
 // which may be nil, may have. A source sends such a version in each comparison, and its first one sets r.Stamp.
 func (r *versionRow) mayArriveAgain(replica *cluster.Replica) bool {

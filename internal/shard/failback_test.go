@@ -210,3 +210,53 @@ func TestUnreplicatedDeletionRefusesNoOtherContentWithItsSequence(t *testing.T) 
 	require.Nil(t, f.get(importedKey, id).Error)
 	f.requireConsistentRows()
 }
+
+func TestFailbackDeletionKeepsOnlyAVersionWithAnUnreplicatedLock(t *testing.T) {
+	now := newFixture(t).now
+	newRetentionUpdate := func(mode cluster.RetentionMode, dayCount int) *object.UpdateVersion {
+		return &object.UpdateVersion{Retention: &object.Retention{Mode: mode, UntilUnixMilli: now.AddDate(0, 0, dayCount).UnixMilli()}}
+	}
+	hold, release := &object.UpdateVersion{LegalHold: object.LegalHoldOn}, &object.UpdateVersion{LegalHold: object.LegalHoldOff}
+	governance, extension := newRetentionUpdate(cluster.RetentionGovernance, 10), newRetentionUpdate(cluster.RetentionGovernance, 20)
+	compliance := newRetentionUpdate(cluster.RetentionCompliance, 10)
+	for name, test := range map[string]struct {
+		replicated, unreplicated, promoted *object.UpdateVersion
+		isKept                             bool
+	}{
+		"no lock":                 {},
+		"unreplicated hold":       {unreplicated: hold, isKept: true},
+		"unreplicated release":    {unreplicated: release},
+		"released hold":           {replicated: hold, promoted: release},
+		"unreplicated governance": {unreplicated: governance, isKept: true},
+		"unreplicated extension":  {replicated: governance, unreplicated: extension, isKept: true},
+		"bypassed governance":     {replicated: governance},
+		"replaced governance":     {unreplicated: governance, promoted: extension},
+		"replaced compliance":     {unreplicated: compliance, promoted: extension, isKept: true},
+		"expired compliance":      {unreplicated: newRetentionUpdate(cluster.RetentionCompliance, 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			updateLock := func(f *fixture, update *object.UpdateVersion) {
+				if update != nil {
+					f.run(importedKey, object.Command{UpdateVersion: new(*update)})
+				}
+			}
+			first, second := newFixture(t), newReplicaFixture(t)
+			first.startReplication()
+			id := first.put(importedKey, 10).VersionID
+			updateLock(first, test.replicated)
+			queue := second.approveSource(7)
+			require.Nil(t, second.sendImport(newImportOfVersion(first.get(importedKey, id).Version, 1), true))
+			updateLock(first, test.unreplicated)
+			second.promoteReplica()
+			updateLock(second, test.promoted)
+			second.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: importedKey, VersionID: id}}, BypassesGovernance: true}})
+
+			first.now = first.now.AddDate(0, 0, 2)
+			first.becomeReplica()
+			deletion := newImport(object.Sequence(id), 2)
+			deletion.IsDeletion, deletion.Deleted = true, second.readEvents(queue)[0].Deleted
+			require.Nil(t, first.sendImport(deletion, false))
+			require.Equal(t, test.isKept, first.get(importedKey, id).Error == nil)
+		})
+	}
+}

@@ -140,7 +140,7 @@ func (t *transaction) queueForReplication(queue *object.FeedQueue, change versio
 		t.allocatePosition(queue)
 	case kind.IsDeletion() && t.hasFeedSpace(queue, getDeletionShareFactor(queue)):
 		event.Term = t.bucket.Term
-		event.Deleted = object.DeletedState{Digest: row.ComputeContentDigest()}
+		event.Deleted = object.DeletedState{Digest: row.ComputeContentDigest(), Retention: row.Attributes.Lock.Retention, Updates: row.Updates}
 		t.appendEvent(queue, event)
 	case kind.IsDeletion():
 		queue.DroppedCount, queue.GapReason = queue.DroppedCount+1, object.GapOverflow

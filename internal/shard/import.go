@@ -78,7 +78,7 @@ func (t *transaction) adoptState(row *versionRow, operation *object.Import) (isC
 
 func (t *transaction) importDeletion(operation *object.Import, visible, hidden *versionRow) {
 	if visible != nil {
-		if visible.MatchesContentDigest(operation.Deleted.Digest) {
+		if visible.MatchesContentDigest(operation.Deleted.Digest) && !visible.hasUnreplicatedLock(operation.Deleted, t.getReachedUnixMilli()) {
 			visible.Stamp = operation.Stamp
 			t.hideVersion(t.name, visible)
 		}

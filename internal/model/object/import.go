@@ -58,6 +58,9 @@ type Import struct {
 type DeletedState struct {
 	// Digest is a result of Version.ComputeContentDigest, because two clusters can assign the same sequence.
 	Digest uint64 `cbor:"1,keyasint,omitempty"`
+	// Retention and Updates tell the destination which of its own locks the deleting site has known or replaced.
+	Retention Retention   `cbor:"2,keyasint,omitzero"`
+	Updates   UpdateTerms `cbor:"3,keyasint,omitzero"`
 }
 
 // UpdateTerms says when the clients of one site have last changed each mutable part of a version. A value is one above
