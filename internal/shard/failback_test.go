@@ -260,3 +260,24 @@ func TestFailbackDeletionKeepsOnlyAVersionWithAnUnreplicatedLock(t *testing.T) {
 		})
 	}
 }
+
+func TestFailbackReportsTheLossOfItsPausedQueue(t *testing.T) {
+	for _, reason := range []object.GapReason{object.GapRecovery, object.GapLostShard} {
+		f := newReplicaFixture(t)
+		queue := f.approveSource(7)
+		f.promoteReplica()
+		require.Empty(t, f.getQueue(queue).GapReason)
+		operation := object.NewSyncBucket(f.bucket)
+		if operation.IsRepair = reason == object.GapLostShard; operation.IsRepair {
+			f.updateFeed(object.UpdateFeed{Queue: queue, IsDiscarded: true})
+		} else {
+			f.machine.SetTerm(f.machine.feed.term + cluster.RecoveryTermGap)
+		}
+		f.run("", object.Command{SyncBucket: operation})
+		require.False(t, f.getQueue(queue).Scan.IsRunning)
+
+		f.bucket.Replication, f.bucket.FailbackID = &cluster.Replication{ID: 7}, 0
+		f.syncBucket()
+		require.Equal(t, reason, f.getQueue(queue).GapReason)
+	}
+}

@@ -176,10 +176,9 @@ func (t *transaction) subscribe(id object.FeedQueueID, subscription object.Subsc
 	}
 	t.updateQueue(id, func(queue *object.FeedQueue) {
 		switch queue.IsUnsubscribed, queue.IsFenced, queue.IsPaused = false, false, subscription.IsPaused; {
-		case queue.IsPaused:
 		case operation.IsRepair:
 			t.reportLoss(queue, object.GapLostShard)
-		case id.IsReplication():
+		case id.IsReplication() && !queue.IsPaused:
 			t.requireFullScan(queue)
 		}
 	})
@@ -222,13 +221,12 @@ func (t *transaction) detectRecovery() {
 
 // reportLoss records that the consumer may know more or less than the shard, since an unknown time. It makes no deletion.
 func (t *transaction) reportLoss(queue *object.FeedQueue, reason object.GapReason) {
-	if queue.IsPaused {
-		// It has had no consumer, and its replication starts with a full scan.
-		return
-	}
-	if queue.GapReason = reason; queue.ID.IsReplication() {
+	switch queue.GapReason = reason; {
+	case queue.IsPaused:
+		// It may have lost deletions. Its replication starts with a full scan.
+	case queue.ID.IsReplication():
 		t.requireFullScan(queue)
-	} else {
+	default:
 		t.appendGap(queue, reason)
 	}
 }
