@@ -341,6 +341,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Deleted versions returned at a recovered replica without a gap](bug-recovered-replica-undoes-deletions.md)
 - [A failback made a private bucket public](bug-failback-undoes-restrictions.md)
 - [A failback published a version that the promoted site had deleted](bug-failback-publishes-deleted-version.md)
+- [A failback published objects that the promoted site had overwritten](bug-paused-queue-counts-as-complete.md)
+- [A replicated deletion hid another object with the same key and version ID](bug-deletion-hides-other-content.md)
+- [A failback hid a version under the first site's legal hold](bug-failback-hides-locked-version.md)
+- [A failback showed no gap after its recorded deletions were lost](bug-paused-queue-reports-no-loss.md)
 - [An alias passed a Deny on a storage class](bug-class-alias-passes-deny.md)
 - [Each refused event delayed other keys by 5 s](bug-refused-events-delay-other-keys.md)
 - [A replica served objects that were never public](bug-versions-overtake-settings.md)
