@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -41,6 +42,8 @@ func (f *fixture) corruptBlock(m *machine, prefix []byte) {
 		return nil
 	}))
 	require.NoError(f.t, store.Compact(f.t.Context(), []byte{0}, []byte{0xff}, false))
+	// A background compaction can follow, and would replace a listed table before the kill.
+	synctest.Wait()
 	levels, err := store.SSTables()
 	require.NoError(f.t, err)
 	m.Kill()
