@@ -76,5 +76,28 @@ It now reads 100 ms earlier and requires the exact count, which held in 3,200 ru
 The aim of 25 minutes is missed. The guards take about 170 minutes of CPU time and 22 GB of temporary cache, and the race tests end with five minutes of `internal/control` on one core.
 The expected failures of a full metadata volume, of elections under saturation and of a short clock jump did not show their bugs in that run; nobody has looked for the reason.
 
-Not done yet: 200 runs of each test that has ever flaked, 20 runs of each guard that uses a scenario, five passes in a row, and a run on 2 cores.
-Only seed 120 of the coding schedules had its 200 runs. One of six runs of all 608 schedules failed, so they remain the likeliest cause of a failed run.
+## Repeating every guard and test
+
+CI refused 606f8406, which had passed the same script: one guard failed, and the log had lost the reason. `.ci/run` now ends with each failed
+stage's tests and their error text (`test/summary`), and a failed guard prints its reason on the next line. `go run ./test/guards -count N` repeats a guard.
+
+These repeats ran on 12 busy cores, with a `GOMAXPROCS` of 2 to 32, on 606f8406 and the commits that followed it. Cheap tests ran more often than expensive ones.
+
+| What | Runs | Failures |
+|---|---|---|
+| 391 guards, each removed | 16,012; at least 30 of 351 guards, and 1 to 29 of the 40 slowest | one guard's test passed without it |
+| `test/scenarios` | 13,275 in two series, with a median of 15 and 6 for each test | 3, of two tests |
+| `test/simulation` | 5 of all schedules | none |
+| The 1,409 tests of `internal/` | 153,424, with a median of 90 | none |
+| The same with the race detector | 2,976, with a median of 2 | none |
+
+| Failure | Rate | Cause | Cure |
+|---|---|---|---|
+| The guard of a recreated group's first term | its scenario passed in 9 of 120 runs without it | The new group sometimes reached the term of the old replicas anyway. How it learned that term was not traced. | A package test with one voter, which fails in 200 of 200 runs without the guard and in none with it. The scenario stays. |
+| `TestControlMajorityReturnsAtNewAddresses` | 6 of 400 | One node reported the cluster as healed. Another ran the verification while it still backed off from an old address. | The test waits until every node reaches all others: 0 of 750. |
+| `TestEraseDeletedWaitsForQuarantinedMetadata` | 1 of about 100 | `corruptBlock`, which 21 tests use, listed the tables, and a background compaction replaced one before the kill. | It waits for all goroutines first. With yields injected before the kill, 20 of 20 runs failed before and 0 of 20 afterwards. |
+| `TestRebuildTimelineHasNoIdleWait`, in a separate series | 1 of about 1,600 | Unknown: the map took 37 ms to reach every node. A poll's backoff of 50 ms during the control election would fit. | Open. |
+
+A guard that survives one run in 100 escapes 30 runs three times in four, so these counts exclude only frequent failures.
+
+Not done yet: repeats of the tests with real processes, 200 runs of each test that has ever flaked, five passes in a row, and a run on 2 cores.
