@@ -76,6 +76,8 @@ It now reads 100 ms earlier and requires the exact count, which held in 3,200 ru
 The aim of 25 minutes is missed. The guards take about 170 minutes of CPU time and 22 GB of temporary cache, and the race tests end with five minutes of `internal/control` on one core.
 The expected failures of a full metadata volume, of elections under saturation and of a short clock jump did not show their bugs in that run; nobody has looked for the reason.
 
+By then, only seed 120 of the coding schedules had its 200 runs, and one of six runs of all 608 schedules had failed.
+
 ## Repeating every guard and test
 
 CI refused 606f8406, which had passed the same script: one guard failed, and the log had lost the reason. `.ci/run` now ends with each failed
