@@ -93,3 +93,32 @@ So the machines show a gain, but not whether it costs latency.
 | A larger weight for the common calibrations | They come only every 2 s, and have two or three probes. Not built. |
 
 A jitter of 40 ms still left under 15% in the variants that were tried with it: the window grows by one step for each probe, and those are then rare.
+
+## Against release 0.4.0
+
+Thirty machines held a cluster of each build, with 80 shards. A wipe at b74260a4, a control run and a wipe at eea5d304 alternated, at 2,000 PUT/s and 1,000 GET/s. The hosts withheld 12 to 25%. No request failed or was wrong.
+Ratios are the higher of PUT's and GET's. Release 0.4.0's shards grew more, because its runs were longer.
+
+| | Lost bodies, thousands | Healed, s | Repaired MiB/s each | p99 ratio from the third second | In the slowest 5 s |
+|---|---|---|---|---|---|
+| Release 0.4.0 | 97, 114, 160 | over 70, 57.7, over 70 | 15, 25, 32 | 1.71, 0.91, 1.60 | 3.30, 1.43, 5.01 |
+| **b74260a4** | 97, 119, 113 | **6.9, 5.1, 6.8** | 169, 233, 207 | 1.32, 1.49, 1.03 | 1.40, 1.82, 1.04 |
+| No fault | | | | 0.98, 2.42, 0.84 | 1.06, 2.76, 0.94 |
+
+One control run exceeded the bound by itself, so a single ratio on these machines proves little.
+
+## One receiver on capped machines
+
+Commit 3ab80bcb on three machines with three shards, metadata on tmpfs, and a client that used the two survivors. Each case is three successive wipes. A rate includes the start of its transfer.
+The hosts withheld up to 64%, and changed that within seconds, so these runs show the rates better than the latency. No request failed or was wrong.
+
+| Cap; bodies; PUT/s, GET/s | Clients leave, MiB/s | Repaired, MiB/s | Highest p99 ratio | Withheld from the receiver; the sources, % |
+|---|---|---|---|---|
+| The receiver's disk, 400 IOPS and 200 MiB/s; 64 to 256 KiB; 60, 120 | 191 | **150**, 167, 169 | 1.35, 1.30, 1.04 | 10, 9, 9; 48, 39, 33 |
+| The same; 4 MB; 4, 8 | 185 | 164, 159, **89** | **3.37**, 0.72, **2.42** | 27, 40, 64; 4, 3, 6 |
+| All three disks; 64 to 256 KiB; 40, 80 | the sources' 400 reads a second | 143, 132, 129, at 372, 350, 330 reads | 0.76, 1.10, **3.08** | 2, 21, 8; 7, 15, 20 |
+| All links, 1 Gbit/s; 64 to 256 KiB; 80, 160 | 106 | **52**, 96, **82** | 0.61, **4.45, 6.69** | 53, 44, 20; 8, 23, 21 |
+| The same; 4 MB; 4, 8 | 104 | **73, 70, 83** | 1.04, 1.99, **4.40** | 30, 20, 15; 3, 6, 10 |
+
+- In the four misses with small bodies or on links, a survivor's withheld share rose during the rebuild from under 7% or about 30% to between 39 and 67%, and p99 rose with it. With one voter lost, every commit needs that survivor.
+- With bodies of 4 MB, p99 is the slowest of 52 to 320 requests. The two misses on the disk were not explained.
