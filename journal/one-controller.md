@@ -120,5 +120,5 @@ The hosts withheld up to 64%, and changed that within seconds, so these runs sho
 | All links, 1 Gbit/s; 64 to 256 KiB; 80, 160 | 106 | **52**, 96, **82** | 0.61, **4.45, 6.69** | 53, 44, 20; 8, 23, 21 |
 | The same; 4 MB; 4, 8 | 104 | **73, 70, 83** | 1.04, 1.99, **4.40** | 30, 20, 15; 3, 6, 10 |
 
-- In the four misses with small bodies or on links, a survivor's withheld share rose during the rebuild from under 7% or about 30% to between 39 and 67%, and p99 rose with it. With one voter lost, every commit needs that survivor.
-- With bodies of 4 MB, p99 is the slowest of 52 to 320 requests. The two misses on the disk were not explained.
+- In the three misses with small bodies, a survivor's withheld share rose during the rebuild from under 7% or about 30% to between 55 and 67%, and p99 rose with it. With one voter lost, every commit needs that survivor.
+- With bodies of 4 MB, p99 is the slowest of 52 to 320 requests. Those three misses were not explained.
