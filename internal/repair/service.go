@@ -38,8 +38,10 @@ const (
 	urgentQueueLength = 64
 	urgentWorkerCount = 4
 	maxScanCount      = 2
-	// minUploadBurst is the smallest burst, unless it exceeds a quarter of the limit.
-	minUploadBurst = 64 << 10
+	// minHandshakeReserve is the part of the upload limit that is left to handshakes, which are charged after they are sent.
+	// minUploadBurst holds one of them. Neither exceeds a quarter of the limit.
+	minHandshakeReserve = 64 << 10
+	minUploadBurst      = 8 << 10
 )
 
 // Config configures New.
@@ -224,12 +226,13 @@ func (s *Service) getUploadLimit() int64 {
 	return s.config.UploadBytesPerSecond
 }
 
-// applyUploadLimit leaves capacity for a full burst, so that no one-second window exceeds the limit.
+// applyUploadLimit leaves capacity for a full burst and for handshakes, so that no one-second window exceeds the limit.
 func (s *Service) applyUploadLimit() {
 	limit := s.getUploadLimit()
 	burst := min(max(limit/64, minUploadBurst), (limit+3)/4)
+	reserve := min(max(limit/64, minHandshakeReserve), (limit+3)/4)
 	s.config.UploadLimiter.SetBurst(int(burst))
-	s.config.UploadLimiter.SetLimit(max(rate.Limit(limit-2*burst), rate.Limit(limit)/2))
+	s.config.UploadLimiter.SetLimit(max(rate.Limit(limit-burst-reserve), rate.Limit(limit)/2))
 }
 
 func (s *Service) followSettings() {
