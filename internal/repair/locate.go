@@ -133,10 +133,11 @@ func (l peerList) locateChunk(self cluster.NodeID, id chunk.ID, index int, respo
 	return location
 }
 
-// drawPeer returns a random peer of a random replica.
-func (s *Service) drawPeer() (node cluster.NodeID, isFound bool) {
+// drawPeer returns a random peer of a random replica, other than excluded.
+func (s *Service) drawPeer(excluded cluster.NodeID) (node cluster.NodeID, isFound bool) {
 	if workers := s.listWorkers(); len(workers) > 0 {
-		if peers := workers[rand.N(len(workers))].listPeers().peers; len(peers) > 0 {
+		peers := slices.Clone(workers[rand.N(len(workers))].listPeers().peers)
+		if peers = slices.DeleteFunc(peers, func(peer cluster.NodeID) bool { return peer == excluded }); len(peers) > 0 {
 			return peers[rand.N(len(peers))], true
 		}
 	}

@@ -67,13 +67,19 @@ func (s *Service) handleLocate(_ context.Context, _ cluster.NodeID, request *hol
 	return response, err
 }
 
-func (s *Service) handleProbe(_ context.Context, receiver cluster.NodeID, requested *schedule.Pace) (*schedule.ProbeResponse, error) {
+func (s *Service) handleProbe(ctx context.Context, receiver cluster.NodeID, requested *schedule.Pace) (*schedule.ProbeResponse, error) {
 	s.RecordProbe()
 	pacer := s.config.Endpoint.GetRepairPacer(receiver)
 	bytesPerSecond, share := s.applyPace(receiver, *requested)
+	var pingRoundTrip time.Duration
+	if requested.PingTimeout > 0 {
+		if node, isFound := s.drawPeer(receiver); isFound {
+			pingRoundTrip = s.MeasureRoundTrip(ctx, node, requested.PingTimeout)
+		}
+	}
 	return &schedule.ProbeResponse{
 		Share: share, SentBytes: pacer.TakeSentBytes(), HasWaited: pacer.TakeHasWaited() && bytesPerSecond == requested.BytesPerSecond,
-		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: s.GetAmbientRoundTrip(),
+		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: s.GetAmbientRoundTrip(), PingRoundTrip: pingRoundTrip,
 		ClockUnixNano: s.dispatcher.mergeClock(requested.ClockUnixNano),
 	}, nil
 }

@@ -133,7 +133,9 @@ func (s *Service) Start(host *multiraft.Host) {
 	s.registerPeerMethods()
 	s.tasks.Go(func() { host.RunTasks(s.ctx, s.startWorker) })
 	s.tasks.Go(s.runPeriodicScans)
-	s.tasks.Go(func() { s.RunAmbientMeter(s.ctx, s.drawPeer) })
+	s.tasks.Go(func() {
+		s.RunAmbientMeter(s.ctx, func() (cluster.NodeID, bool) { return s.drawPeer(s.config.Endpoint.Node()) })
+	})
 	s.tasks.Go(s.followSettings)
 	s.tasks.Go(func() { s.Deleter.Run(s.ctx, host) })
 	s.tasks.Go(func() { s.scrubber.Run(s.ctx) })

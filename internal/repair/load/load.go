@@ -98,6 +98,21 @@ func (m *Monitor) pingPeer(ctx context.Context, node cluster.NodeID, meter *sche
 	}
 }
 
+// MeasureRoundTrip pings node, with or without repair load. It returns timeout if no response arrives within that,
+// and zero if the node is slow or the call fails earlier.
+func (m *Monitor) MeasureRoundTrip(ctx context.Context, node cluster.NodeID, timeout time.Duration) time.Duration {
+	if m.endpoint.IsSlow(node) {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, roundTrip := MeasureCall(ctx, m.endpoint, pingMethod, node, &peer.Empty{})
+	if response == nil && ctx.Err() == nil {
+		return 0
+	}
+	return roundTrip
+}
+
 // MeasureCall returns a nil response if the call fails.
 func MeasureCall[Request, Response any](ctx context.Context, endpoint *peer.Endpoint, method peer.Method[Request, Response], node cluster.NodeID, request *Request) (*Response, time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

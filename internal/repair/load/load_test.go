@@ -35,3 +35,17 @@ func TestAmbientRoundTripIsMeasuredOnlyUnderClientLoadWithoutRepair(t *testing.T
 		require.Zero(t, local.GetAmbientRoundTrip())
 	})
 }
+
+func TestRoundTripIsMeasuredUnderRepairLoadUpToItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := transporttest.NewCluster(t, 2)
+		c.Network.SetDelayBetween([]string{transporttest.GetHostName(0)}, []string{transporttest.GetHostName(1)}, 5*time.Millisecond)
+		local, remote := NewMonitor(c.Endpoints[0]), NewMonitor(c.Endpoints[1])
+		require.Positive(t, local.MeasureRoundTrip(t.Context(), 2, time.Second))
+		local.RecordProbe()
+		remote.RecordProbe()
+		require.InDelta(t, 10*time.Millisecond, local.MeasureRoundTrip(t.Context(), 2, time.Second), float64(2*time.Millisecond))
+		require.Equal(t, 3*time.Millisecond, local.MeasureRoundTrip(t.Context(), 2, 3*time.Millisecond))
+		require.Zero(t, local.MeasureRoundTrip(t.Context(), 99, time.Second), "node 99 is not in the map")
+	})
+}

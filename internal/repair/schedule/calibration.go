@@ -1,6 +1,9 @@
 package schedule
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Client load changes during a rebuild, and the usual round trip with it. So each calibrationPeriod begins with
 // calibrationDuration in which all nodes close their windows to the minimum, and measure it again.
@@ -30,6 +33,18 @@ func (c *calibration) recordProbe(now time.Time, isCalibrating bool) {
 		c.startTime = now
 	default:
 		c.isDrained = now.Sub(c.startTime) >= calibrationDuration/2
+	}
+}
+
+// calibrate takes a round trip of a drained calibration, of whose duration the probe stands for coveredShare.
+// Only a pause begins a pausedRoundTrip, and every calibration continues it, so it ends soon after its cause.
+func (p *pacing) calibrate(measured *path, roundTrip time.Duration, coveredShare float64) {
+	isPause := p.calibration.isPause
+	if isPause && p.isOnlyReceiver() || !isPause && measured.pausedRoundTrip > 0 {
+		measured.addPausedRoundTrip(roundTrip)
+	}
+	if !isPause {
+		measured.ambientRoundTrip = updateGeometricMean(cmp.Or(measured.ambientRoundTrip, measured.minRoundTrip), roundTrip, calibrationWeight*coveredShare)
 	}
 }
 

@@ -28,7 +28,7 @@ type link struct {
 }
 
 func newLink(source cluster.NodeID) *link {
-	return &link{source: source, window: minWindow, serviceTime: maxFetchDuration / minWindow, pacing: pacing{windowScale: 1, ambientRoundTrip: minProbeInterval}}
+	return &link{source: source, window: minWindow, serviceTime: maxFetchDuration / minWindow, pacing: pacing{windowScale: 1, path: path{ambientRoundTrip: minProbeInterval}}}
 }
 
 func (l *link) addFetches(priority Priority, delta int) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -87,6 +88,8 @@ type host struct {
 	hasClients                           bool
 	clientLatencies                      []time.Duration
 
+	// peer answers the host's pings.
+	peer        *host
 	uploads     UploadAllocator
 	ambient     AmbientMeter
 	connections map[*host]*connection
@@ -215,11 +218,26 @@ func (h *host) sendProbe(probe Probe) {
 		response := &ProbeResponse{SentBytes: c.sentBytes, Share: share, HasClientLoad: source.hasClients, AmbientRoundTrip: source.ambient.GetRoundTrip()}
 		response.ClockUnixNano = source.scheduler.MergeClock(source.getTime(), probe.Pace.ClockUnixNano)
 		response.HasWaited, c.sentBytes, c.hasWaited = c.hasWaited && c.bytesPerSecond == probe.Pace.BytesPerSecond, 0, false
-		source.send(h, 0, func() {
-			h.scheduler.EndProbe(h.getTime(), source.id, m.now-start, response)
-			h.advance()
+		source.pingPeer(probe.Pace.PingTimeout, func(roundTrip time.Duration) {
+			response.PingRoundTrip = roundTrip
+			source.send(h, 0, func() {
+				h.scheduler.EndProbe(h.getTime(), source.id, m.now-start, response)
+				h.advance()
+			})
 		})
 	})
+}
+
+// pingPeer reports zero at once without a timeout or a peer.
+func (h *host) pingPeer(timeout time.Duration, report func(roundTrip time.Duration)) {
+	if timeout == 0 || h.peer == nil {
+		report(0)
+		return
+	}
+	m, start := h.model, h.model.now
+	reportOnce := sync.OnceFunc(func() { report(m.now - start) })
+	m.runAfter(timeout, reportOnce)
+	h.send(h.peer, 0, func() { h.peer.send(h, 0, reportOnce) })
 }
 
 // connection carries a source's responses to one receiver, in order, with the transport's pacing and flow control.

@@ -20,6 +20,10 @@ const (
 	// Repair may also add half of the network's own round trip, which every request takes at least once besides its queues.
 	// One of over maxNetworkRoundTrip may consist of those queues.
 	maxNetworkRoundTrip = 4 * time.Millisecond
+	// A link whose usual round trip exceeds its source's by minPingFactor is also bounded by the source's pings.
+	minPingFactor = 2
+	// pingTimeoutFactor times the source's usual round trip bounds the time by which a silent peer delays a probe.
+	pingTimeoutFactor = 8
 	// guaranteedBytes is the part of a node's windows that does not yield: about one small client body.
 	// It also makes the links that share a bottleneck converge to their shares, as in FAST TCP.
 	guaranteedBytes = 64 << 10
@@ -49,6 +53,8 @@ type Pace struct {
 	Share  float64 `cbor:"3,keyasint,omitempty"`
 	// ClockUnixNano is the receiver's calibration clock.
 	ClockUnixNano int64 `cbor:"4,keyasint,omitempty"`
+	// PingTimeout, unless it is zero, makes the source ping another of its peers before it answers a probe.
+	PingTimeout time.Duration `cbor:"191,keyasint,omitempty" since:"5"`
 	// WindowBytes bounds the bytes in flight. The receiver's transport enforces it.
 	WindowBytes int64 `cbor:"-"`
 }
@@ -66,6 +72,8 @@ type ProbeResponse struct {
 	HasWaited bool `cbor:"5,keyasint,omitempty"`
 	// ClockUnixNano is the result of the source's MergeClock.
 	ClockUnixNano int64 `cbor:"6,keyasint,omitempty"`
+	// PingRoundTrip is the time that the ping of Pace.PingTimeout took, or zero if there was none.
+	PingRoundTrip time.Duration `cbor:"191,keyasint,omitempty" since:"5"`
 }
 
 // pacing is the congestion control of one link.
@@ -75,12 +83,10 @@ type pacing struct {
 	windowScale float64
 	// peakWindowScale is the highest since a pause last found that repair caused the delay.
 	peakWindowScale float64
-	// ambientRoundTrip starts as the higher of both nodes', which predate the rebuild, and then follows the calibrations.
-	ambientRoundTrip time.Duration
-	// pausedRoundTrip is zero unless a pause has found a longer round trip than that.
-	pausedRoundTrip time.Duration
-	// minRoundTrip is the shortest since the link became active, and meanRoundTrip the recent geometric mean.
-	minRoundTrip, meanRoundTrip time.Duration
+	// path is that of the probes. Its ambient round trip starts as the higher of both nodes'.
+	path
+	// sourcePath is that from the source to its other peers. It has the source's queues, but not the receiver's noise or distance.
+	sourcePath path
 	// response is the latest one, or nil if there is none since the link became active.
 	response    *ProbeResponse
 	isProbing   bool
@@ -97,15 +103,14 @@ func updateGeometricMean(mean, sample time.Duration, weight float64) time.Durati
 	return time.Duration(math.Pow(float64(mean), 1-weight) * math.Pow(float64(sample), weight))
 }
 
-// getUsualRoundTrip returns the round trip without repair.
-func (p *pacing) getUsualRoundTrip() time.Duration {
-	return max(p.ambientRoundTrip, p.pausedRoundTrip, p.minRoundTrip)
+// needsPing reports whether the link's round trip would excuse a longer queue than the source's own clients can afford.
+func (p *pacing) needsPing() bool {
+	return p.response != nil && p.response.HasClientLoad && p.sourcePath.getUsualRoundTrip() > 0 &&
+		float64(p.getUsualRoundTrip()) > minPingFactor*float64(p.sourcePath.getUsualRoundTrip())
 }
 
-// getToleratedRoundTrip returns the round trip up to which the window grows. It requires a response.
-// Every probe may have waited behind the bodies of other receivers, but the source's ambient round trip predates those.
-func (p *pacing) getToleratedRoundTrip() float64 {
-	return toleratedSlowdown*float64(p.getUsualRoundTrip()) + float64(min(p.minRoundTrip, p.response.AmbientRoundTrip, maxNetworkRoundTrip))/2
+func (p *pacing) isSourceLate() bool {
+	return p.needsPing() && p.sourcePath.isMeanLate(p.response.AmbientRoundTrip)
 }
 
 func getProbeInterval(linkCount int) time.Duration {
@@ -124,8 +129,8 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 		return
 	}
 	s.MergeClock(now, response.ClockUnixNano)
-	if roundTrip = max(roundTrip, time.Microsecond); p.response == nil {
-		p.ambientRoundTrip, p.minRoundTrip, p.meanRoundTrip = max(response.AmbientRoundTrip, s.ambientRoundTrip), roundTrip, roundTrip
+	if roundTrip = max(roundTrip-response.PingRoundTrip, time.Microsecond); p.response == nil {
+		p.path, p.sourcePath = path{ambientRoundTrip: max(response.AmbientRoundTrip, s.ambientRoundTrip)}, path{ambientRoundTrip: response.AmbientRoundTrip}
 		p.windowScale = max(p.windowScale, initialBytesPerSecond*p.ambientRoundTrip.Seconds()/guaranteedBytes)
 	}
 	if p.response = response; response.SentBytes > 0 {
@@ -134,18 +139,26 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 	if response.HasWaited && p.hasClientLoad {
 		p.lastThrottledTime = now
 	}
-	p.minRoundTrip, p.meanRoundTrip = min(p.minRoundTrip, roundTrip), updateGeometricMean(p.meanRoundTrip, roundTrip, probeWeight)
+	if p.addRoundTrip(roundTrip); response.PingRoundTrip > 0 {
+		p.sourcePath.addRoundTrip(response.PingRoundTrip)
+	}
 	if p.calibration.isDrained {
-		if p.addPausedRoundTrip(roundTrip); p.calibration.isPause {
-			return
-		}
 		coveredShare := min(float64(getProbeInterval(len(s.activeLinks))+p.meanRoundTrip)/float64(calibrationDuration), 1)
-		p.ambientRoundTrip = updateGeometricMean(cmp.Or(p.ambientRoundTrip, p.minRoundTrip), roundTrip, calibrationWeight*coveredShare)
+		if p.calibrate(&p.path, roundTrip, coveredShare); response.PingRoundTrip > 0 {
+			p.calibrate(&p.sourcePath, response.PingRoundTrip, coveredShare)
+		}
+		p.resetPeakIfExplained()
 		return
 	}
 	p.peakWindowScale = max(p.peakWindowScale, p.windowScale)
 	// An unused window does not grow, because nothing has shown that the path would take it.
-	step := 1/p.windowScale + math.Log(p.getToleratedRoundTrip()/float64(roundTrip))
+	step := 1/p.windowScale + math.Log(p.getToleratedRoundTrip(response.AmbientRoundTrip)/float64(roundTrip))
+	// Only a late mean lets a ping count, because the lower of two noisy steps is biased.
+	if response.PingRoundTrip > 0 && p.isSourceLate() {
+		// This is the step of a link with the same rate and the source's round trip.
+		sourceWindowScale := p.windowScale * float64(p.sourcePath.getUsualRoundTrip()) / float64(p.getUsualRoundTrip())
+		step = min(step, 1/sourceWindowScale+math.Log(p.sourcePath.getToleratedRoundTrip(response.AmbientRoundTrip)/float64(response.PingRoundTrip)))
+	}
 	if step < 0 || response.HasWaited {
 		p.windowScale = max(p.windowScale*math.Exp(probeWeight*step), 1)
 	}
@@ -175,6 +188,9 @@ func (p *pacing) updatePace(floorBytesPerSecond float64, isCalibrating bool) {
 	p.pace.BytesPerSecond = int64(max(windowBytes/p.getUsualRoundTrip().Seconds(), floorBytesPerSecond, 1))
 	if isCalibrating {
 		windowBytes = 0
+	}
+	if p.pace.PingTimeout = 0; p.needsPing() || !p.calibration.startTime.IsZero() && p.response != nil && p.response.HasClientLoad {
+		p.pace.PingTimeout = pingTimeoutFactor * cmp.Or(p.sourcePath.getUsualRoundTrip(), p.getUsualRoundTrip())
 	}
 	// Credits come in steps, so a round trip may carry only half of a window.
 	p.pace.WindowBytes = int64(max(windowBytes, 2*floorBytesPerSecond*p.meanRoundTrip.Seconds()))

@@ -34,21 +34,26 @@ func (s *Scheduler) startPauseIfLate(now time.Time) {
 }
 
 func (p *pacing) isLate() bool {
-	return p.response != nil && p.hasClientLoad && lateShrinkFactor*p.windowScale < p.peakWindowScale && float64(p.meanRoundTrip) > p.getToleratedRoundTrip()
+	return p.response != nil && p.hasClientLoad && lateShrinkFactor*p.windowScale < p.peakWindowScale &&
+		(p.isMeanLate(p.response.AmbientRoundTrip) || p.isSourceLate())
 }
 
 // isOnlyReceiver reports whether a pause of this node ends all of the source's upload. It requires a response.
 func (p *pacing) isOnlyReceiver() bool { return p.response.Share == 1 }
 
-// addPausedRoundTrip takes a probe of a drained calibration. Only a pause begins a pausedRoundTrip, and every calibration
-// continues it, so it ends soon after its cause.
-func (p *pacing) addPausedRoundTrip(roundTrip time.Duration) {
-	if isPause := p.calibration.isPause; isPause && !p.isOnlyReceiver() || !isPause && p.pausedRoundTrip == 0 {
-		return
+// addPausedRoundTrip takes a round trip of a drained calibration.
+func (p *path) addPausedRoundTrip(roundTrip time.Duration) {
+	if p.pausedRoundTrip = updateGeometricMean(p.getUsualRoundTrip(), roundTrip, pauseWeight); float64(p.pausedRoundTrip) < minNoiseFactor*float64(p.ambientRoundTrip) {
+		p.pausedRoundTrip = 0
 	}
-	p.pausedRoundTrip = updateGeometricMean(p.getUsualRoundTrip(), roundTrip, pauseWeight)
-	if float64(p.pausedRoundTrip) < minNoiseFactor*float64(p.ambientRoundTrip) {
-		// Repair was the cause, so the window has to shrink again before the next pause.
-		p.pausedRoundTrip, p.peakWindowScale = 0, p.windowScale
+}
+
+// resetPeakIfExplained follows a probe of a pause. Unless a path with noise is still late, the window has to shrink again before the next pause.
+func (p *pacing) resetPeakIfExplained() {
+	hasLateNoise := func(measured *path) bool {
+		return measured.pausedRoundTrip > 0 && measured.isMeanLate(p.response.AmbientRoundTrip)
+	}
+	if p.calibration.isPause && p.isOnlyReceiver() && !hasLateNoise(&p.path) && !hasLateNoise(&p.sourcePath) {
+		p.peakWindowScale = p.windowScale
 	}
 }
