@@ -43,6 +43,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [pace-on-noisy-hosts](pace-on-noisy-hosts.md) | the pacer took other hosts' latency for its own harm |
 | | [pace](pace.md) | one controller on each node, on the tail of its own clients' latency |
 | | [one-controller](one-controller.md) | backfill is paced only by the queues that it builds |
+| | [capped-links](capped-links.md) | real nodes on links of 1 Gbit/s, and a receiver's noise that excused its source's queue |
 | | [repair-controller](repair-controller.md) | a controller on the tail of client latency, tried and removed |
 | | [scrub-by-period](scrub-by-period.md) | the scrub follows a period |
 | Erasure coding | [erasure-codec](erasure-codec.md), [erasure-code-choice](erasure-code-choice.md) | decoding in bounded memory; the automatic code |
