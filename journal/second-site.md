@@ -28,7 +28,7 @@ A promotion has two steps, each delivered to every shard. With one step, a clien
 Each way to destroy content needed a rule of its own:
 
 - Other content under an existing ID is refused.
-- A second `null` version hides the first.
+- A second `null` version hides the first, unless that is [the destination's own](bug-null-version-hides-destinations-own.md).
 - A repeated deletion does not restart or shorten the period.
 - The source's lifecycle rules do nothing at a replica, but would after a promotion. So that disables the rules that delete.
 - The first rule for compliance kept the later of two dates. A later date in governance mode then replaced it, and the next call removed that.

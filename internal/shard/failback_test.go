@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -279,5 +280,68 @@ func TestFailbackReportsTheLossOfItsPausedQueue(t *testing.T) {
 		f.bucket.Replication, f.bucket.FailbackID = &cluster.Replication{ID: 7}, 0
 		f.syncBucket()
 		require.Equal(t, reason, f.getQueue(queue).GapReason)
+	}
+}
+
+func newNullImport(sequence object.Sequence, position uint64) *object.Import {
+	operation := newImport(sequence, position)
+	operation.Version.HasVersionID = false
+	return operation
+}
+
+func TestReplicatedNullVersionKeepsTheDestinationsOwn(t *testing.T) {
+	for _, sequence := range []object.Sequence{2, 1 << 45} {
+		for _, isNoncurrent := range []bool{false, true} {
+			f := newFixture(t)
+			f.put("other", 1)
+			f.put(importedKey, 20)
+			f.delete("other", 0)
+			own := f.get(importedKey, 0).Version.Sequence
+			expected := []object.Sequence{own, sequence}
+			if f.setVersioning(cluster.VersioningEnabled); isNoncurrent {
+				expected = append(expected, object.Sequence(f.put(importedKey, 1).VersionID))
+			}
+			f.becomeReplica()
+			require.Nil(t, f.sendImport(newNullImport(sequence, 1), true))
+			require.ElementsMatch(t, expected, f.listSequences())
+			require.EqualValues(t, 20, f.get(importedKey, object.VersionID(own)).Version.Size)
+			require.Equal(t, sequence, f.get(importedKey, object.NullVersionID).Version.Sequence)
+			f.requireConsistentRows()
+		}
+	}
+}
+
+func TestFailbackOverwriteKeepsOnlyANullVersionWithAnUnreplicatedLock(t *testing.T) {
+	for index := range 8 {
+		isLocked, isFromSource, isDeletionFirst := index&1 != 0, index&2 != 0, index&4 != 0
+		t.Run(fmt.Sprintf("locked=%t,from source=%t,deletion first=%t", isLocked, isFromSource, isDeletionFirst), func(t *testing.T) {
+			f := newFixture(t)
+			if isFromSource {
+				f.becomeReplica()
+				require.Nil(t, f.sendImport(newNullImport(5, 1), true))
+				f.promoteReplica()
+			} else {
+				f.put(importedKey, 20)
+			}
+			f.startReplication()
+			stored, replacement := f.get(importedKey, 0).Version, newNullImport(1<<55, 2)
+			expected := []object.Sequence{replacement.Version.Sequence}
+			if isLocked {
+				f.run(importedKey, object.Command{UpdateVersion: &object.UpdateVersion{LegalHold: object.LegalHoldOn}})
+				expected = append(expected, stored.Sequence)
+			}
+			f.becomeReplica()
+			deletion := newImport(stored.Sequence, 2)
+			deletion.IsDeletion, deletion.Deleted.Digest = true, stored.ComputeContentDigest()
+			operations := []*object.Import{replacement, deletion}
+			if isDeletionFirst {
+				slices.Reverse(operations)
+			}
+			for _, operation := range operations {
+				require.Nil(t, f.sendImport(operation, false))
+			}
+			require.Equal(t, expected, f.listSequences())
+			f.requireConsistentRows()
+		})
 	}
 }

@@ -121,8 +121,7 @@ func (t *transaction) importAbsentVersion(operation *object.Import, put *object.
 		t.delete(makeHiddenKey(t.shard, t.name, row.Sequence))
 	}
 	if replaced != nil && operation.Stamp.Approval != 0 {
-		replaced.Stamp = operation.Stamp
-		t.hideVersion(t.name, replaced)
+		t.replaceNullVersion(replaced, operation.Stamp)
 	} else if replaced != nil {
 		t.removeVersion(t.name, replaced, t.getRetentionEnd(replaced))
 	}
@@ -132,6 +131,21 @@ func (t *transaction) importAbsentVersion(operation *object.Import, put *object.
 	row.Stamp, row.IsImported, row.NoncurrentUnixMilli = operation.Stamp, true, operation.NoncurrentUnixMilli
 	t.insertVersion(t.name, row)
 	return &object.Result{}
+}
+
+// replaceNullVersion frees the null version ID of row for a replicated version with stamp. It hides row only if a source
+// has sent it and no client of this site has locked it. Otherwise row gets an ID, and only its deletion can hide it.
+func (t *transaction) replaceNullVersion(row *versionRow, stamp object.Stamp) {
+	if row.Stamp.Approval != 0 && !row.hasUnreplicatedLock(object.DeletedState{}, t.getReachedUnixMilli()) {
+		row.Stamp = stamp
+		t.hideVersion(t.name, row)
+		return
+	}
+	// row keeps its Stamp, because its deletion may arrive later with one that does not supersede stamp.
+	previous := *row
+	row.HasVersionID, row.Revision = true, row.Revision+1
+	t.unlinkVersion(t.name, &previous)
+	t.changeVersion(versionChange{name: t.name, before: &previous, after: row, isSilent: true})
 }
 
 // findReplacedNull returns the null version that operation replaces, or nil. An operator's import never replaces or
