@@ -345,3 +345,45 @@ func TestFailbackOverwriteKeepsOnlyANullVersionWithAnUnreplicatedLock(t *testing
 		})
 	}
 }
+
+func TestImportedHoldOutranksASourceOnlyInAReplicatedBucket(t *testing.T) {
+	for name, test := range map[string]struct {
+		steps  []string
+		isKept bool
+	}{
+		"seeded replica":      {steps: []string{"import", "import hold"}},
+		"client's hold":       {steps: []string{"import", "client hold", "import hold"}, isKept: true},
+		"replicated bucket":   {steps: []string{"import", "add replication", "import hold"}, isKept: true},
+		"removed replication": {steps: []string{"add replication", "import", "remove replication", "import hold"}, isKept: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.setVersioning(cluster.VersioningEnabled)
+			f.bucket.Term = 1
+			f.syncBucket()
+			for _, step := range test.steps {
+				switch operation := newOperatorImport(5, false); step {
+				case "add replication":
+					f.startReplication()
+				case "remove replication":
+					f.bucket.Replication = nil
+					f.syncBucket()
+				case "client hold":
+					f.run(importedKey, object.Command{UpdateVersion: &object.UpdateVersion{LegalHold: object.LegalHoldOn}})
+				case "import hold":
+					operation.Version.Attributes.Lock.LegalHold = object.LegalHoldOn
+					fallthrough
+				default:
+					require.Nil(t, f.sendImport(operation, false))
+				}
+			}
+			f.becomeReplica()
+			release := newImport(5, 1)
+			release.Version.Attributes.Lock.LegalHold, release.Updates.LegalHold = object.LegalHoldOff, 1
+			require.Nil(t, f.sendImport(release, false))
+			require.Equal(t, test.isKept, f.get(importedKey, 5).Version.Attributes.Lock.LegalHold == object.LegalHoldOn)
+			f.hideImported(5, 2)
+			require.Equal(t, test.isKept, f.get(importedKey, 5).Error == nil)
+		})
+	}
+}

@@ -65,15 +65,21 @@ func (t *transaction) importVersion(operation *object.Import, put *object.Put) *
 }
 
 // adoptState gives row the mutable parts of operation.Version. A replication does not undo a change of this site's
-// clients that is later than its own, and an operator's import counts as such a change.
+// clients that is later than its own, and an operator's import counts as such a change unless row is an unreplicated copy.
 func (t *transaction) adoptState(row *versionRow, operation *object.Import) (isChanged bool) {
 	incoming, term := &operation.Version.Attributes, t.getUpdateTerm()
 	if operation.Stamp.Approval != 0 {
 		incoming = row.Updates.MergeState(&row.Attributes, *incoming, operation.Updates)
-	} else {
+	} else if !t.isUnreplicatedCopy(row) {
 		row.Updates = object.UpdateTerms{Tags: term, ACL: term, Retention: term, LegalHold: term}
 	}
 	return row.Attributes.AdoptState(incoming, t.getReachedUnixMilli())
+}
+
+// isUnreplicatedCopy reports whether an operator has added row, and no replication sends or has queued it. A later
+// import then only refreshes the copy, so its state yields to a source as that of the first import does.
+func (t *transaction) isUnreplicatedCopy(row *versionRow) bool {
+	return row.Updates.Restoration != 0 && t.bucket.ReplicationID == 0 && row.FeedPosition == 0
 }
 
 func (t *transaction) importDeletion(operation *object.Import, visible, hidden *versionRow) {
