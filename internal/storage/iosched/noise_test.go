@@ -28,7 +28,11 @@ func TestStopsOfTheHostCostOnlyTheirOwnTime(t *testing.T) {
 			for _, isSource := range []bool{false, true} {
 				test := virtualMachineCase
 				test.stopScope, test.stoppedShare, test.isSource = scope, stoppedShare, isSource
-				assert.Greater(t, test.run(noiseSeedCount).meanMiBPerSecond, 0.9*(1-stoppedShare)*virtualBytesPerSecond/mebibyte,
+				expectedRate := (1 - stoppedShare) * virtualBytesPerSecond / mebibyte
+				if !isSource {
+					expectedRate *= maxWriteUtilization
+				}
+				assert.Greater(t, test.run(noiseSeedCount).meanMiBPerSecond, 0.9*expectedRate,
 					"%s stopped for %.1f, isSource %t", scope, stoppedShare, isSource)
 			}
 		}

@@ -121,6 +121,7 @@ type Scheduler struct {
 	// hasWriteCache means that a write has been faster than a platter. None is while the cache is full.
 	hasWriteCache  bool
 	throttle       throttle
+	dutyCycle      dutyCycle
 	lastFinishTime time.Time
 	// Until successorDeadline, the disk is kept for a request with IsSuccessor.
 	successorDeadline time.Time
@@ -243,6 +244,9 @@ func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Du
 				return request, 0
 			}
 			_, throttleDelay := s.throttle.getBackgroundCost(now, request)
+			if s.hasDutyCycle(now, request) {
+				throttleDelay = s.dutyCycle.resumeTime.Sub(now)
+			}
 			if throttleDelay = max(throttleDelay, s.successorDeadline.Sub(now)); throttleDelay > 0 {
 				wait = min(wait, throttleDelay)
 			} else if chosen == nil || (chosen.Class == class && request.precedes(chosen)) {
@@ -314,6 +318,9 @@ func (s *Scheduler) start(now time.Time, request *Request) {
 	request.HasSuccessor = request.HasSuccessor && s.hasSeeks(request.Kind)
 	s.running = append(s.running, request)
 	s.addLoad(request, 1)
+	if s.hasDutyCycle(now, request) {
+		s.dutyCycle.recordStart(now, request, &s.models[request.Kind])
+	}
 	s.throttle.recordStart(now, request)
 	request.OnStart()
 }

@@ -325,7 +325,7 @@ func checkLoggedWriteLatency(t *testing.T) (violations error) {
 				s.startRepairWriter(0)
 			}
 			if s.runFor(duration); hasRepair {
-				assert.Greater(t, s.getMiBPerSecond(Repair, duration), 800.0)
+				assert.Greater(t, s.getMiBPerSecond(Repair, duration), 500.0)
 			}
 		}
 		for _, percent := range []int{50, 99} {

@@ -8,11 +8,6 @@ import (
 	"github.com/kavrel/kavrel/test/knownissues"
 )
 
-func TestKnownIssueEachAccessOfALoggedWriteWaitsForAPieceOfASlowDisk(t *testing.T) {
-	test, _ := newSlowDiskCase()
-	knownissues.ExpectFailure(t, test.checkBound())
-}
-
 // iopsDisk takes a burst of 400 requests, and then one in every 2.5 ms.
 type iopsDisk struct{ disktest.BurstDisk }
 
