@@ -158,6 +158,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Thousands of shards per node caused endless elections](bug-many-shards-cause-endless-elections.md)
 - [A restored node passed its start-up check](bug-restored-marker-passes-as-current.md)
 - [A resumed node stalled its leaders](bug-resumed-node-stalls-leaders.md)
+- [Repair saturated the disk that holds the log](bug-repair-saturates-the-log-disk.md)
 - [A running majority waits for the absent voter](bug-running-majority-waits-for-absent-voter.md)
 - [A new voter could not confirm one that had crashed before the move](bug-new-voter-cannot-confirm-a-crashed-one.md)
 - [A slow leader stayed if half of the reference nodes were slow](bug-slow-leader-stays-among-slow-nodes.md)

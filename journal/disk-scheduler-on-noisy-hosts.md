@@ -72,7 +72,7 @@ Three nodes on **one** virtual disk of an idle machine pay that three times, sin
 | Before; a third run reached the timeout of 55 s on a disturbed host | 10.5, 6.1 | 1.39, 1.56 | **4.4, 3.7** |
 | After; the first on that host | 4.3, 3.0, 2.8 | **2.93, 3.30, 2.40** | **13.8, 2.03**, 0.57 |
 
-So the yield had kept p50 there. Half the backlog on a disk with the log might do so too, but would leave one piece in flight on the noisy hosts. It was not tried.
+So the yield had kept p50 there. Half the backlog on a disk with the log might do so too, but would leave one piece in flight on the noisy hosts. [Gaps between background writes](bug-repair-saturates-the-log-disk.md) now keep it, at half of the full speed above.
 
 With a real limit and no controller above the scheduler, in the model. Cells cover a receiver and a source, with and without the log:
 
@@ -90,6 +90,5 @@ No real disk with a burst limit was available.
 ## What remains
 
 - A hidden limit shows only when it is reached. Its three to eight pauses, or 0.5 s at 40 MiB/s, decide the p99 of a short rebuild.
-- With the log on a disk of a constant 200 MiB/s, each of a write's six accesses waits for a piece of 1.3 ms: p50 rises 2.3 times. Smaller pieces would cost the disks that count requests.
 - A limit of 400 IOPS without pauses is measured in bytes. Write p99 rises 3 to 12 times, and a receiver gets a quarter of what pieces of 2 MiB would allow. At 3,000 IOPS the bound holds.
 - With 60% of each core withheld, the four writers are all held most of the time, and reach 170 to 180 MiB/s.

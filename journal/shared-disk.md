@@ -71,3 +71,5 @@ in 16.7 s at PUT ratios of 1.40 (p50) and 1.46 (p99), between two without the ch
 
 With 180,000 bodies on an idle machine, one run with it healed in 22.9 s at p99 ratios of 1.60 (PUT, 6.1 ms) and 1.31 (GET). One without it took 23.6 s at a PUT p99
 of 20.8 ms, because the disk turned slow for its last five seconds. Separate machines were not measured.
+
+The yield [took noise for harm](disk-scheduler-on-noisy-hosts.md), and [gaps between background writes](bug-repair-saturates-the-log-disk.md) have replaced it.
