@@ -17,9 +17,6 @@ import (
 const (
 	// toleratedSlowdown is the factor by which repair may lengthen the usual round trip.
 	toleratedSlowdown = 1.4
-	// Repair may also add half of the network's own round trip, which every request takes at least once besides its queues.
-	// One of over maxNetworkRoundTrip may consist of those queues.
-	maxNetworkRoundTrip = 4 * time.Millisecond
 	// A link whose usual round trip exceeds its source's by minPingFactor is also bounded by the source's pings.
 	minPingFactor = 2
 	// pingTimeoutFactor times the source's usual round trip bounds the time by which a silent peer delays a probe.
@@ -110,7 +107,7 @@ func (p *pacing) needsPing() bool {
 }
 
 func (p *pacing) isSourceLate() bool {
-	return p.needsPing() && p.sourcePath.isMeanLate(p.response.AmbientRoundTrip)
+	return p.needsPing() && p.sourcePath.isMeanLate()
 }
 
 func getProbeInterval(linkCount int) time.Duration {
@@ -152,12 +149,12 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 	}
 	p.peakWindowScale = max(p.peakWindowScale, p.windowScale)
 	// An unused window does not grow, because nothing has shown that the path would take it.
-	step := 1/p.windowScale + math.Log(p.getToleratedRoundTrip(response.AmbientRoundTrip)/float64(roundTrip))
+	step := 1/p.windowScale + math.Log(p.getToleratedRoundTrip()/float64(roundTrip))
 	// Only a late mean lets a ping count, because the lower of two noisy steps is biased.
 	if response.PingRoundTrip > 0 && p.isSourceLate() {
 		// This is the step of a link with the same rate and the source's round trip.
 		sourceWindowScale := p.windowScale * float64(p.sourcePath.getUsualRoundTrip()) / float64(p.getUsualRoundTrip())
-		step = min(step, 1/sourceWindowScale+math.Log(p.sourcePath.getToleratedRoundTrip(response.AmbientRoundTrip)/float64(response.PingRoundTrip)))
+		step = min(step, 1/sourceWindowScale+math.Log(p.sourcePath.getToleratedRoundTrip()/float64(response.PingRoundTrip)))
 	}
 	if step < 0 || response.HasWaited {
 		p.windowScale = max(p.windowScale*math.Exp(probeWeight*step), 1)

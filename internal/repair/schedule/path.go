@@ -26,11 +26,10 @@ func (p *path) getUsualRoundTrip() time.Duration {
 }
 
 // getToleratedRoundTrip returns the round trip up to which the window grows.
-// Every probe may have waited behind the bodies of other receivers, but sourceAmbientRoundTrip predates those.
-func (p *path) getToleratedRoundTrip(sourceAmbientRoundTrip time.Duration) float64 {
-	return toleratedSlowdown*float64(p.getUsualRoundTrip()) + float64(min(p.minRoundTrip, sourceAmbientRoundTrip, maxNetworkRoundTrip))/2
+func (p *path) getToleratedRoundTrip() float64 {
+	return toleratedSlowdown*float64(p.getUsualRoundTrip())
 }
 
-func (p *path) isMeanLate(sourceAmbientRoundTrip time.Duration) bool {
-	return float64(p.meanRoundTrip) > p.getToleratedRoundTrip(sourceAmbientRoundTrip)
+func (p *path) isMeanLate() bool {
+	return float64(p.meanRoundTrip) > p.getToleratedRoundTrip()
 }

@@ -10,12 +10,12 @@ import (
 // So a node whose windows shrink without effect calibrates by itself at once. journal/one-controller.md has the measurements.
 const (
 	// A link is late if its round trip is still too long after its window has shrunk by lateShrinkFactor.
-	lateShrinkFactor = 2
+	lateShrinkFactor = 1.7
 	minPauseInterval = 250 * time.Millisecond
 	// pauseWeight is the share of one probe in pacing.pausedRoundTrip.
-	pauseWeight = 0.5
+	pauseWeight = 0.6
 	// minNoiseFactor is the ratio to the ambient round trip below which a few probes prove no other cause.
-	minNoiseFactor = 1.3
+	minNoiseFactor = 1.2
 )
 
 func (s *Scheduler) isPaused(now time.Time) bool { return now.Sub(s.pauseTime) < calibrationDuration }
@@ -35,7 +35,7 @@ func (s *Scheduler) startPauseIfLate(now time.Time) {
 
 func (p *pacing) isLate() bool {
 	return p.response != nil && p.hasClientLoad && lateShrinkFactor*p.windowScale < p.peakWindowScale &&
-		(p.isMeanLate(p.response.AmbientRoundTrip) || p.isSourceLate())
+		(p.isMeanLate() || p.isSourceLate())
 }
 
 // isOnlyReceiver reports whether a pause of this node ends all of the source's upload. It requires a response.
@@ -51,7 +51,7 @@ func (p *path) addPausedRoundTrip(roundTrip time.Duration) {
 // resetPeakIfExplained follows a probe of a pause. Unless a path with noise is still late, the window has to shrink again before the next pause.
 func (p *pacing) resetPeakIfExplained() {
 	hasLateNoise := func(measured *path) bool {
-		return measured.pausedRoundTrip > 0 && measured.isMeanLate(p.response.AmbientRoundTrip)
+		return measured.pausedRoundTrip > 0 && measured.isMeanLate()
 	}
 	if p.calibration.isPause && p.isOnlyReceiver() && !hasLateNoise(&p.path) && !hasLateNoise(&p.sourcePath) {
 		p.peakWindowScale = p.windowScale

@@ -124,7 +124,7 @@ func TestRepairGetsAShareOfASaturatedCoreWithinTwiceTheClientLatency(t *testing.
 	}
 }
 
-func TestWindowsUseTheRoundTripOfTheNetworkWithinTwiceTheClientLatency(t *testing.T) {
+func TestClientLatencyStaysWithinTwiceAtAnyRoundTrip(t *testing.T) {
 	const clientShare = 0.25
 	for _, roundTrip := range []time.Duration{200 * time.Microsecond, time.Millisecond, 2 * time.Millisecond, 8 * time.Millisecond} {
 		// Without closed-loop clients the receiver's link is the limit, and otherwise its core.
@@ -155,9 +155,6 @@ func TestWindowsUseTheRoundTripOfTheNetworkWithinTwiceTheClientLatency(t *testin
 				// The model's clients omit the round trip that a real request takes at least once.
 				assert.Less(t, latencies[0]+roundTrip, 2*(idleLatencies[0]+roundTrip))
 				assert.Less(t, latencies[1]+roundTrip, 2*(idleLatencies[1]+roundTrip))
-				if clientCount == 0 && roundTrip >= time.Millisecond {
-					assert.Greater(t, rate/(gigabit*(1-clientShare)), 0.95)
-				}
 			})
 		}
 	}
