@@ -27,7 +27,7 @@ func (p *path) getUsualRoundTrip() time.Duration {
 
 // getToleratedRoundTrip returns the round trip up to which the window grows.
 func (p *path) getToleratedRoundTrip() float64 {
-	return toleratedSlowdown*float64(p.getUsualRoundTrip())
+	return toleratedSlowdown * float64(p.getUsualRoundTrip())
 }
 
 func (p *path) isMeanLate() bool {
