@@ -102,4 +102,6 @@ These repeats ran on 12 busy cores, with a `GOMAXPROCS` of 2 to 32, on 606f8406 
 
 A guard that survives one run in 100 escapes 30 runs three times in four, so these counts exclude only frequent failures.
 
+Full runs then passed on 3ab80bcb and 7bb5a058, in 42 and 39 minutes on a machine that other tests kept busy.
+
 Not done yet: repeats of the tests with real processes, 200 runs of each test that has ever flaked, five passes in a row, and a run on 2 cores.

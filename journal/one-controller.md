@@ -65,9 +65,23 @@ On a link of 1 Gbit/s that clients left 106 MiB/s of, a tolerated factor of 1.4 
 |---|---|
 | A factor of 1.7 to 2 | A saturated core has a p50 ratio of 2.2 to 3.0, because its round trip is all queue and a request has no more than that. |
 | 1.4, plus the network's own round trip | Adds 1.84 ms to a request, where `TestQueueDoesNotBecomePartOfTheBaseline` allows 1.57. |
-| **1.4, plus half of it, up to 2 ms** (chosen) | 96 to 98% of what clients leave instead of 93 to 96%. About a factor of 1.75 on these machines. |
+| 1.4, plus half of it, up to 2 ms (74b0af65, removed by a418e1bb) | 96 to 98% of what clients leave instead of 93 to 96%. About a factor of 1.75 on these machines. |
 | A share of the usual commit latency | Hard disks commit in 20 ms, and a cached GET takes 1 ms. Not built. |
 | A start at 256 MiB/s | By calculation it saves 0.1 s, and queues 60 ms on a link of 100 Mbit/s. Not kept. |
+
+**Wrong guess: half a round trip is safe because every request takes one.** That holds for p50 and not for p99. On [capped links](capped-links.md) GET p99 rose from 1.5 to 1.8 times to 2.2 to 2.6.
+`single-replica` on an idle machine, in alternation:
+
+| | Healed, s | PUT p99 ratio | GET p99 ratio |
+|---|---|---|---|
+| With it, at 0b2416e2 | 8.5, 6.9, 7.3 | **2.22**, 1.73, 1.58 | **2.50, 2.17**, 1.91 |
+| Release 0.4.0 | timeout, 35.0, 36.7 | 1.33, 1.36 | 1.42, 1.50 |
+| 9950832, the first working version, once | 27.5 | 1.56 | 1.80 |
+| With it, at a93297eb, on another machine | 22.8, 6.7, 6.7 | **3.27**, 1.89, 1.93 | **3.91, 2.13, 2.05** |
+| **Without it,** at a418e1bb | 7.3, 7.1, 7.7 | 1.61, 1.64, 1.64 | 1.85, 1.87, 1.97 |
+
+The timeout and the 22.8 s were each the first run on a fresh machine, whose memory is slow at its first touch. In the latter 56 requests failed, and their errors were not kept.
+So the half round trip was removed. That costs about 8% here, and on 90 machines at most the difference between 200 and 177 MiB/s.
 
 ## The pause
 
@@ -80,6 +94,8 @@ Now a receiver whose windows have halved, and whose probes are still late, calib
 |---|---|---|---|---|
 | Share of the link in the next 3 s, without the pause | 47% | 18% | 7% | 3% |
 | With it | 73% | 65% | 49% | 42% |
+
+Without the extra half round trip, the last share fell to 23%. A pause after a shrink by 1.7 instead of 2, with a weight of 0.6 and a threshold of 1.2, gives 71, 75, 67 and 41%. It was the only one of six settings that passed every model test.
 
 On three machines, real-time busy loops took half of the receiver's cores from 2.5 s on. Alternating runs had 107, 141 and 143 MiB/s without the pause, and 140, 147 and 211 with it.
 Their hosts withheld 14 to 41% of the sources' time, so those had long usual round trips already, and the latency ratios followed that share: up to 2.0 without the pause and 3.2 with it, from baselines a third as high.

@@ -163,7 +163,7 @@ This has the [removal of the latency controller](one-controller.md) and the firs
 
 So these two changes took a receiver from 155 to 168 MiB/s to 181 to 200 at 6,000 PUT/s, and from 62 to 157 at 15,000. The last receiver of the first run is the case of [the pause](one-controller.md#the-pause).
 
-## At 48e879a4, with all changes of the pacing and the targets
+## At 48e879a4, with the pause and the new choice of targets
 
 A new cluster, with requests in rotation over all 90 gateways, including the killed one. **These hosts were much busier:** they withheld 13 to 17% on average, and 27 to 41% on the worst tenth.
 Plain TCP delivered 87 to 466 MiB/s in 30 trios, with a median of 272; a tenth had at most 130. The zone is a second cluster on the same machines, and its limit is that of its 75 sources.
@@ -194,9 +194,38 @@ Plain TCP delivered 87 to 466 MiB/s in 30 trios, with a median of 272; a tenth h
 - Two zones of 5 in 30 machines, at 5ea3a86c, healed in 15.4 s and over 22 s, at PUT p99 ratios of **2.3 and 3.3**. In the first, three machines waited for their disks at once for 25 to 54% of two seconds.
   In the second, the withheld share of three went from under 20% to about 60%. The rebuild's own load on shared hosts may have caused both.
 
-### What stands in the way
+## At a418e1bb, the final code
 
-A rebuild takes 2.5 to 3 times the limit of the median link. Half of the receivers finish within 1.5 times, and the rest is the machines' spread.
+Three later changes restore P4 at a cost in speed: [gaps on the log's disk](bug-repair-saturates-the-log-disk.md), [the sources' own pings](capped-links.md), and the end of the [extra half round trip](one-controller.md#half-a-round-trip-more).
+The method is the same, on a new cluster whose hosts withheld 4 to 5%, and 10 to 14% on the worst tenth. Plain TCP delivered 244 to 503 MiB/s, with a median of 367. No request failed, and no answer was wrong. The zone was not repeated.
+
+| PUT/s | 6,000 | 6,000 | 6,000 | 15,000 |
+|---|---|---|---|---|
+| Lost bodies | 287,000 | 292,000 | 296,000 | 303,000 |
+| **Healed, s** | **7.2** | **6.8** | **8.9** | **14.1** |
+| Goal; limit, s | 6; 2.2 | 6; 2.2 | 6; 2.2 | 8; 2.4 |
+| First 1% of its bytes: half of the receivers, 90%, the last; s | 1, 2, 2 | 1, 1, 1 | 1, 1, 1 | 1, 3, 3 |
+| Half of its bytes | 3, 4, 5 | 3, 4, 4 | 2.5, 3.5, 6 | 4, 7, 10 |
+| All of its bytes | 4.5, 6.5, 7 | 4.5, 6, 6.5 | 4.5, 5.5, 8.5 | 6.5, 12, 14 |
+| Receivers up to the 90%: user, kernel, disk wait, withheld, idle; % | 20, 42, 3, 2, 33 | 20, 42, 3, 2, 33 | 19, 41, 3, 1, 35 | 21, 46, 4, 4, 25 |
+| Their disks busy, %; repaired MiB/s each | 28; 175 | 26; 179 | 26; 177 | 38; 125 |
+| Their batches that wait for a source, the disk; mean count | 10.0, 0.5 | 10.2, 0.4 | 10.2, 0.7 | 8.2, 0.9 |
+| Sources' senders that wait for credit, the rate, the socket; mean count | 0.74, 0.09, 0.12 | 0.74, 0.08, 0.11 | 0.76, 0.07, 0.11 | 0.57, 0.18, 0.11 |
+| PUT p50 and p99 before, ms | 18, 89 | 15, 55 | 14, 51 | 20, 130 |
+| PUT p99 in the two seconds of the kill, ms | 110, 80 | 74, 47 | 63, 45 | 258, 177 |
+| PUT, GET p50 ratio from the third second | 0.97, 0.93 | 1.24, 1.26 | 1.22, 1.33 | 1.20, 1.18 |
+| Their p99 ratio from the third second | 0.76, 0.51 | 1.08, 0.98 | 1.66, 1.78 | 0.75, 0.63 |
+| The same with the first two | 0.89, 0.65 | 1.12, 1.22 | 1.23, 1.71 | 1.02, 1.01 |
+| The same in the slowest 5 s | 0.88, 0.65 | 1.15, 1.49 | 1.91, 1.80 | 1.43, 1.46 |
+
+**Why the last were last.** On these quiet hosts the windows set the rate: the senders wait for credit, and the last receivers had 28 to 41% of their cores idle. The last of the first run had taken over its shard at 2 s.
+At 15,000 PUT/s the last had **two shards** although most nodes had none; why the planner chose it was not traced.
+
+## What stands in the way
+
+A rebuild takes 2.5 to 4 times the limit of the median link. Half of the receivers finish within about twice that limit. The list describes the busy hosts of 48e879a4.
+On quiet hosts the windows come first: they tolerate 1.4 times the usual round trip, which leaves p50 ratios of 1.0 to 1.3 here, but any more broke the bound on one machine and on capped links.
+A window that follows the usual latency of whole requests could use that room. It is not built.
 
 1. **A shard has one receiver and two sources.** 6 s need 155 MiB/s on all 24, and a fifth of these machines delivered under 180 by plain TCP without any clients.
    The last receivers were successors that began at 2 to 3 s, two with 27 and 35% withheld that had seemed fast at the plan, and one whose sources had 26 and 52%.
