@@ -13,7 +13,7 @@ Independent tests of eea5d304 gave each bug an ID: an area and a number for a ne
 | Has a fix in 8fc1e425, not checked again | K15, K40, K56, K60; parts of K30, K33, K43, K53 and K55 |
 | Partly fixed | clients-4 (nginx misses a close under backpressure); storage-7 (at 90% full); operator-4 (only the advice); K7 (with a power loss); K18, K20, K25, K27; [K4](bug-last-two-voters-are-compared-late.md) (10 s instead of five minutes) |
 | Speed, fixed | [K44](one-controller.md); [K49](rebuild-start-rate.md); [K76](disk-scheduler-on-noisy-hosts.md); [full-size-1](bug-rebuild-fills-its-receivers.md), in the simulation |
-| Speed, partly fixed | [K47](where-the-time-goes.md#what-stands-in-the-way); [K48](rebuild-start-rate.md) (GET p99 is at the bound); K41 (a receiver runs near its hardware's rate; a lost disk still has one receiver) |
+| Speed, partly fixed | [K47](where-the-time-goes.md#what-still-stands-in-the-way); [K48](rebuild-start-rate.md) (GET p99 is at the bound); K41 (a receiver runs near its hardware's rate; a lost disk still has one receiver) |
 | Speed, tried and failed | [K50](catch-up-and-bad-source.md) |
 | No fix is possible | K24 (the two requests are equal); K62 to K65, K67, K68 as argued before |
 | Analysed, no attempt built | K32, K66 |

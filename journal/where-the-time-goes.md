@@ -221,7 +221,7 @@ The method is the same, on a new cluster whose hosts withheld 4 to 5%, and 10 to
 **Why the last were last.** On these quiet hosts the windows set the rate: the senders wait for credit, and the last receivers had 28 to 41% of their cores idle. The last of the first run had taken over its shard at 2 s.
 At 15,000 PUT/s the last had **two shards** although most nodes had none; why the planner chose it was not traced.
 
-## What stands in the way
+## What still stands in the way
 
 A rebuild takes 2.5 to 4 times the limit of the median link. Half of the receivers finish within about twice that limit. The list describes the busy hosts of 48e879a4.
 On quiet hosts the windows come first: they tolerate 1.4 times the usual round trip, which leaves p50 ratios of 1.0 to 1.3 here, but any more broke the bound on one machine and on capped links.
