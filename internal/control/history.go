@@ -12,7 +12,10 @@ import (
 const maxHistoryRecords = 4096
 
 // getHistoryWeight counts each KiB of the buckets and keys of d as another record.
-func (d *delta) getHistoryWeight() int { return 1 + d.countRecords() + d.getRecordBytes()>>10 }
+func (d *delta) getHistoryWeight() int {
+	sizes := d.getRecordSizes()
+	return 1 + d.countRecords() + (sizes.bucketBytes+sizes.keyBytes)>>10
+}
 
 // history holds the newest map and the deltas that led to it. It has one writer at a time and many readers.
 type history struct {
@@ -23,8 +26,8 @@ type history struct {
 	chain       chain
 	deltas      []*delta // ordered by version, without gaps, ending at current
 	recordCount int
-	// recordBytes is the size of the buckets and keys of current.
-	recordBytes int
+	// recordSizes are those of current.
+	recordSizes recordSizes
 	changed     chan struct{}
 }
 
@@ -50,12 +53,12 @@ func (h *history) publish(next Branch, change *delta) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if change == nil || change.isFull() {
-		h.deltas, h.recordCount, h.recordBytes = nil, 0, 0
+		h.deltas, h.recordCount, h.recordSizes = nil, 0, recordSizes{}
 		if next.Map != nil {
-			h.recordBytes = (&delta{Buckets: next.Map.Buckets, AccessKeys: next.Map.AccessKeys}).getRecordBytes()
+			h.recordSizes = (&delta{Buckets: next.Map.Buckets, AccessKeys: next.Map.AccessKeys}).getRecordSizes()
 		}
 	} else {
-		h.recordBytes += change.getAddedBytes(h.current.Load())
+		h.recordSizes = h.recordSizes.add(change.getAddedSizes(h.current.Load()))
 		h.deltas = append(h.deltas, change)
 		h.recordCount += change.getHistoryWeight()
 		for h.recordCount > maxHistoryRecords && len(h.deltas) > 1 {

@@ -58,6 +58,7 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 		return nil, err
 	}
 	response := &leaderResponse{IsServed: true}
+	sizeRefusal := history.checkSizeLimit(request.Command)
 	var err error
 	switch {
 	case request.ReportedNodes != nil:
@@ -70,8 +71,8 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 		_, err = group.ReadIndex(ctx)
 	case l.services.HasSpace != nil && !l.services.HasSpace() && request.Command.addsData(history.getMap()):
 		err = newRefusal(ErrNoSpace, "node %q has no space for more buckets, keys or settings", l.self.Name)
-	case history.exceedsSizeLimit(request.Command):
-		err = newRefusal(ErrInvalidArgument, "the buckets, their settings and the access keys would exceed %d MiB together; delete some first", maxRecordBytes>>20)
+	case sizeRefusal != nil:
+		err = sizeRefusal
 	case request.Command.needsClusterTime():
 		err = l.proposeAtClusterTime(ctx, group, *request.Command)
 	case request.Command.Register != nil:

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// maxRecordBytes bounds the sizes of all buckets and access keys, which every node keeps in memory.
+	// maxRecordBytes bounds the size of all buckets, and separately that of all access keys. Every node keeps both in memory.
 	maxRecordBytes = 16 << 20
+	// policyReserveBytes beyond maxRecordBytes are for changes of policies, because a longer one may withdraw access.
+	policyReserveBytes = 1 << 20
 	// bucketBaseBytes stands for a bucket's name and scalar fields, so that a change of those is never refused.
 	bucketBaseBytes = 128
 )
@@ -30,33 +32,49 @@ func getKeySize(key *cluster.AccessKey) int {
 	return len(codec.Marshal(key))
 }
 
-// getAddedBytes returns by how much the buckets and keys of d are larger than those of base that they replace.
-func (d *delta) getAddedBytes(base *cluster.Map) (size int) {
-	for name, bucket := range d.Buckets {
-		size += getBucketSize(bucket) - getBucketSize(base.Buckets[name])
-	}
-	for id, key := range d.AccessKeys {
-		size += getKeySize(key) - getKeySize(base.AccessKeys[id])
-	}
-	return size
+// recordSizes has the bytes of buckets and of access keys.
+type recordSizes struct{ bucketBytes, keyBytes int }
+
+func (s recordSizes) add(other recordSizes) recordSizes {
+	return recordSizes{s.bucketBytes + other.bucketBytes, s.keyBytes + other.keyBytes}
 }
 
-// getRecordBytes returns the size of the buckets and keys of d.
-func (d *delta) getRecordBytes() int { return d.getAddedBytes(&cluster.Map{}) }
-
-// exceedsSizeLimit reports whether change grows the newest map beyond maxRecordBytes. An import does not count,
-// so that the export of an older and larger cluster can be restored.
-func (h *history) exceedsSizeLimit(change *command) bool {
-	records := newDelta(0, header{})
-	if bucket := cmp.Or(change.CreateBucket, change.UpdateBucket); bucket != nil {
-		records.Buckets[bucket.Name] = bucket
+// getAddedSizes returns by how much the buckets and keys of d are larger than those of base that they replace.
+func (d *delta) getAddedSizes(base *cluster.Map) (sizes recordSizes) {
+	for name, bucket := range d.Buckets {
+		sizes.bucketBytes += getBucketSize(bucket) - getBucketSize(base.Buckets[name])
 	}
-	if key := change.CreateAccessKey; key != nil {
-		records.AccessKeys[key.ID] = key
+	for id, key := range d.AccessKeys {
+		sizes.keyBytes += getKeySize(key) - getKeySize(base.AccessKeys[id])
+	}
+	return sizes
+}
+
+// getRecordSizes returns the sizes of the buckets and keys of d.
+func (d *delta) getRecordSizes() recordSizes { return d.getAddedSizes(&cluster.Map{}) }
+
+// checkSizeLimit refuses a change that grows the buckets or the keys of the newest map beyond maxRecordBytes. An import
+// does not count, so that the export of an older and larger cluster can be restored. change may be nil.
+func (h *history) checkSizeLimit(change *command) *refusal {
+	if change == nil {
+		return nil
 	}
 	h.mu.Lock()
-	current, recordBytes := h.current.Load(), h.recordBytes
+	current, sizes := h.current.Load(), h.recordSizes
 	h.mu.Unlock()
-	addedBytes := records.getAddedBytes(current)
-	return addedBytes > 0 && recordBytes+addedBytes > maxRecordBytes
+	if key := change.CreateAccessKey; key != nil && current.AccessKeys[key.ID] == nil && sizes.keyBytes+getKeySize(key) > maxRecordBytes {
+		return newRefusal(ErrInvalidArgument, "the access keys would exceed %d MiB together; revoke some first", maxRecordBytes>>20)
+	}
+	bucket := cmp.Or(change.CreateBucket, change.UpdateBucket)
+	if bucket == nil {
+		return nil
+	}
+	previous, limit := current.Buckets[bucket.Name], maxRecordBytes
+	if previous != nil && previous.Policy != bucket.Policy {
+		limit += policyReserveBytes
+	}
+	if addedBytes := getBucketSize(bucket) - getBucketSize(previous); addedBytes > 0 && sizes.bucketBytes+addedBytes > limit {
+		return newRefusal(ErrInvalidArgument, "the buckets and their settings would exceed %d MiB together; delete some first", limit>>20)
+	}
+	return nil
 }

@@ -21,13 +21,28 @@ func TestMapGrowsOnlyUpToItsLimit(t *testing.T) {
 			require.NoError(t, createBucket(index))
 		}
 		require.ErrorContains(t, createBucket(15), "would exceed 16 MiB")
-		_, err := client.CreateAccessKey(ctx, cluster.AccessKey{Prefixes: []string{megabyte}})
-		require.ErrorContains(t, err, "would exceed 16 MiB")
 		setPolicy := func(policy string) error {
 			_, err := client.UpdateBucket(ctx, nil, "bucket-0", func(bucket *cluster.Bucket) error { bucket.Policy = policy; return nil })
 			return err
 		}
-		require.ErrorContains(t, setPolicy(megabyte+megabyte), "would exceed 16 MiB")
+		_, err := client.UpdateBucket(ctx, nil, "bucket-0", func(bucket *cluster.Bucket) error {
+			bucket.LifecycleRules = []cluster.LifecycleRule{{Prefix: megabyte}}
+			return nil
+		})
+		require.ErrorContains(t, err, "would exceed 16 MiB")
+		require.NoError(t, setPolicy(megabyte+megabyte), "a longer policy may withdraw access")
+		require.ErrorContains(t, setPolicy(megabyte+megabyte+megabyte), "would exceed 17 MiB")
+
+		var key *cluster.AccessKey
+		for range 15 {
+			key, err = client.CreateAccessKey(ctx, cluster.AccessKey{Prefixes: []string{megabyte}})
+			require.NoError(t, err, "the buckets take none of the keys' space")
+		}
+		_, err = client.CreateAccessKey(ctx, cluster.AccessKey{Prefixes: []string{megabyte}})
+		require.ErrorContains(t, err, "the access keys would exceed 16 MiB")
+		_, err = client.RevokeAccessKey(ctx, key.ID)
+		require.NoError(t, err)
+
 		require.NoError(t, setPolicy(""))
 		require.NoError(t, createBucket(15))
 	})
@@ -42,5 +57,5 @@ func TestHistoryIsBoundedInBytes(t *testing.T) {
 		h.publish(h.getBranch().applyDelta(change), change)
 	}
 	require.Len(t, h.deltas, 15)
-	require.Equal(t, newFullDelta(h.getMap()).getRecordBytes(), h.recordBytes)
+	require.Equal(t, newFullDelta(h.getMap()).getRecordSizes(), h.recordSizes)
 }
