@@ -121,7 +121,8 @@ func (c *connection) readRequest(reader *frameReader) error {
 		c.sendFrame(makeFailure(id, fmt.Errorf("no handler for method %q", reader.method)))
 		return reader.discardMessage()
 	}
-	if !classBudget.admitRequest(memoryBytes, c.queuedBytes.Load()) {
+	countedBytes, isAdmitted := classBudget.admitRequest(memoryBytes, c.queuedBytes.Load())
+	if !isAdmitted {
 		c.transport.metrics.classes[c.class].overloads.Inc()
 		c.sendControl(frameOverloaded, id)
 		return reader.discardMessage()
@@ -130,7 +131,7 @@ func (c *connection) readRequest(reader *frameReader) error {
 	request, err := reader.readMessage(nil)
 	finishRequest := func() {
 		buffer.ReleaseAll(request.Bodies)
-		classBudget.releaseRequest(memoryBytes)
+		classBudget.releaseRequest(countedBytes)
 		c.callCount.Add(-1)
 	}
 	if err == nil && handler.isInline {
