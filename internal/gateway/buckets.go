@@ -20,6 +20,10 @@ const maxDeliveryCount = 8
 
 // CreateBucket creates a bucket like template. It implements s3api.Backend.
 func (g *Gateway) CreateBucket(ctx context.Context, request *object.BucketRequest, template *cluster.Bucket) error {
+	return g.runBucketChange(ctx, template.Name, bucketCreationBytes, func() error { return g.commitBucketCreation(ctx, request, template) })
+}
+
+func (g *Gateway) commitBucketCreation(ctx context.Context, request *object.BucketRequest, template *cluster.Bucket) error {
 	_, err := g.control.CreateBucket(ctx, request, *template)
 	return g.finishBucketCall(ctx, request.GetCall(), err, func(firstError *object.Error) bool {
 		current := g.GetMap().Buckets[template.Name]
@@ -29,6 +33,10 @@ func (g *Gateway) CreateBucket(ctx context.Context, request *object.BucketReques
 
 // UpdateBucket changes a bucket's record and delivers it to every shard. It implements s3api.Backend.
 func (g *Gateway) UpdateBucket(ctx context.Context, request *object.BucketRequest, name string, update func(*cluster.Bucket) error) error {
+	return g.runBucketChange(ctx, name, bucketBroadcastBytes, func() error { return g.commitBucketUpdate(ctx, request, name, update) })
+}
+
+func (g *Gateway) commitBucketUpdate(ctx context.Context, request *object.BucketRequest, name string, update func(*cluster.Bucket) error) error {
 	_, err := g.control.UpdateBucket(ctx, request, name, func(bucket *cluster.Bucket) error {
 		bucket.HasPendingSettings = true
 		return update(bucket)
@@ -124,7 +132,7 @@ func (g *Gateway) adoptShardVersioning(ctx context.Context, bucket *cluster.Buck
 	if mode == cluster.VersioningOff {
 		return nil
 	}
-	return g.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
+	return g.commitBucketUpdate(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
 		if current.ID == bucket.ID && current.GetTargetVersioning() == cluster.VersioningOff {
 			current.PendingVersioning = mode
 		}

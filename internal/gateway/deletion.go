@@ -21,6 +21,10 @@ const maxDeletionStepCount = 32
 
 // DeleteBucket deletes an empty bucket. It implements s3api.Backend.
 func (g *Gateway) DeleteBucket(ctx context.Context, request *object.BucketRequest, name string) error {
+	return g.runBucketChange(ctx, name, bucketBroadcastBytes, func() error { return g.runDeletionSteps(ctx, request, name) })
+}
+
+func (g *Gateway) runDeletionSteps(ctx context.Context, request *object.BucketRequest, name string) error {
 	var step control.CallResult
 	call, caller, followsSuccess := request.GetCall(), request.GetCaller(), false
 	for range maxDeletionStepCount {

@@ -47,7 +47,7 @@ type Config struct {
 	// Fragments may be nil if no chunk is coded.
 	Fragments *fragments.Client
 	// MemoryBytes is divided among uploads (3/8), downloads and their cache (7/16), listings (1/16) and
-	// background copies (1/8). Each share but the cache may be exceeded by one chunk.
+	// background copies (1/8). Each share but the cache may be exceeded by one chunk. Changes of buckets take a further eighth.
 	MemoryBytes int64
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
@@ -64,6 +64,7 @@ type Gateway struct {
 	tasks     *async.TaskGroup
 
 	reads, writes      *admission.Limiter
+	bucketChanges      *admission.Limiter
 	writeWindow        *admission.WriteWindow
 	maxLeaderWaitCount int64
 	transferMemory     *admission.TransferBudget
@@ -110,6 +111,7 @@ func New(config Config) *Gateway {
 	metrics.registerGauge("kavrel_gateway_download_window_bytes", "Content that downloads hold for their clients.", nil, g.windowMemory.usedBytes.Load)
 	g.maxLeaderWaitCount = config.MemoryBytes / leaderWaitBytes
 	g.reads, g.writes = g.newLimiter("read", eighth/2), g.newLimiter("write", 3*eighth/2)
+	g.bucketChanges = g.newLimiter("control", eighth)
 	g.writeWindow = admission.NewWriteWindow(g.writes.Memory.GetWaiterCount, metrics.rejections.WithLabelValues("write"))
 	metrics.registerGauge("kavrel_gateway_write_window", "Writes that may run at once in a saturated cluster, or 0 below saturation.", nil, g.writeWindow.GetLimit)
 	metrics.registerGauge("kavrel_gateway_transfer_buffer_bytes", "Memory into which uploads read from their clients.", nil, g.transferMemory.GetUsedBytes)
