@@ -20,7 +20,7 @@ type OSNetwork struct {
 // Listen binds address. Only the dialer sends TCP keep-alives.
 func (n *OSNetwork) Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: -1}
-	// A Multipath TCP socket takes no filter, which a stopping S3 server attaches.
+	// A Multipath TCP listener would pass the interface binding of a stopping S3 server on to its queued connections.
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {

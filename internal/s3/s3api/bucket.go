@@ -18,6 +18,8 @@ const (
 	// region is the one that responses name. A signature may name any region.
 	region            = "us-east-1"
 	prefixDepthHeader = "X-Kavrel-Prefix-Depth"
+	// bucketEntryBytes approximates one bucket in the response of ListBuckets.
+	bucketEntryBytes = 160
 )
 
 type createBucketConfiguration struct {
@@ -52,6 +54,11 @@ func listBuckets(r *request) error {
 	if err != nil {
 		return err
 	}
+	if err := r.reserveEncodingMemory(bucketEntryBytes * len(clusterMap.Buckets)); err != nil {
+		return err
+	}
+	// A waiting request must not retain a superseded map.
+	clusterMap = r.server.backend.GetMap()
 	type bucketEntry struct{ Name, CreationDate, BucketRegion string }
 	response := struct {
 		Owner             *owner

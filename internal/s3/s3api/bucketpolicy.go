@@ -30,6 +30,7 @@ func getBucketPolicy(r *request) error {
 	r.setHeader("Content-Type", "application/json")
 	r.setNumberHeader("Content-Length", int64(len(r.bucket.Policy)))
 	_ = r.writeStatus(http.StatusOK)
+	r.releaseEncodingMemory()
 	_, err := r.writeBody([]byte(r.bucket.Policy))
 	return err
 }

@@ -128,11 +128,16 @@ type headerLimitKey struct{}
 
 func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
 	ctx = context.WithValue(ctx, headerLimitKey{}, connection)
+	return context.WithValue(ctx, connectionKey{}, getRawConnection(connection))
+}
+
+// getRawConnection returns the connection below the header limit and TLS.
+func getRawConnection(connection net.Conn) net.Conn {
 	connection = connection.(*headerlimit.Connection).Conn
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-		connection = encrypted.NetConn()
+		return encrypted.NetConn()
 	}
-	return context.WithValue(ctx, connectionKey{}, connection)
+	return connection
 }
 
 // removeImpliedCacheControl keeps "Pragma: no-cache" from becoming an object's metadata.

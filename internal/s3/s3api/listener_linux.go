@@ -1,6 +1,8 @@
 package s3api
 
 import (
+	"errors"
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -8,19 +10,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// blockHandshakes makes a TCP listener drop each new SYN, and reports whether it does. The client sends that SYN again
-// after a second, and then finds the port closed before it has sent a request.
-func blockHandshakes(listener net.Listener) bool {
-	const flagsOffset, synFlag = 13, 0x02
-	program := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
-		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: synFlag, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
-		{Code: unix.BPF_RET | unix.BPF_K, K: ^uint32(0)},
-	}
-	return testSocket(listener, func(descriptor int) bool {
-		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}) == nil
+// blockHandshakes makes the kernel refuse new connections to a TCP listener, which still completes the handshakes in
+// progress and keeps its queue. It binds the listener to an interface that does not exist, so that no SYN matches it.
+// Since Linux 5.7 that needs no capability, whereas a socket filter needs CAP_NET_ADMIN.
+func blockHandshakes(listener net.Listener) (err error) {
+	err = errors.ErrUnsupported
+	testSocket(listener, func(descriptor int) bool {
+		err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, math.MaxInt32)
+		return err == nil
 	})
+	return err
 }
 
 // limitUnsentBytes lets a write on each connection of listener return as the client reads. By default it returns only

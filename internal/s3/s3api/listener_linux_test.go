@@ -1,8 +1,9 @@
 package s3api
 
 import (
+	"errors"
 	"net"
-	"os"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +15,18 @@ import (
 	"github.com/kavrel/kavrel/internal/s3/headerlimit"
 )
 
+// blockWithoutCapabilities calls blockHandshakes on a thread without capabilities, which ends with its goroutine.
+func blockWithoutCapabilities(listener net.Listener) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		var none [2]unix.CapUserData
+		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0])
+		result <- errors.Join(err, blockHandshakes(listener))
+	}()
+	return <-result
+}
+
 func TestBlockedListenerKeepsItsQueueAndEstablishesNoConnection(t *testing.T) {
 	listener, err := (&transport.OSNetwork{}).Listen("127.0.0.1:0")
 	require.NoError(t, err)
@@ -21,9 +34,9 @@ func TestBlockedListenerKeepsItsQueueAndEstablishesNoConnection(t *testing.T) {
 	queued, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer queued.Close()
-	require.True(t, blockHandshakes(listener))
-	_, err = net.DialTimeout("tcp", listener.Addr().String(), 200*time.Millisecond)
-	require.True(t, os.IsTimeout(err), "error is %v, expected a timeout", err)
+	require.NoError(t, blockWithoutCapabilities(listener))
+	_, err = net.Dial("tcp", listener.Addr().String())
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 
 	require.True(t, hasQueuedConnection(listener))
 	accepted, err := listener.Accept()
@@ -33,6 +46,10 @@ func TestBlockedListenerKeepsItsQueueAndEstablishesNoConnection(t *testing.T) {
 	_, err = queued.Write([]byte("x"))
 	require.NoError(t, err)
 	_, err = accepted.Read(make([]byte, 1))
+	require.NoError(t, err)
+	_, err = accepted.Write([]byte("y"))
+	require.NoError(t, err)
+	_, err = queued.Read(make([]byte, 1))
 	require.NoError(t, err)
 }
 
@@ -49,8 +66,8 @@ func TestDownloadIsWrittenAsItsClientReads(t *testing.T) {
 	require.Equal(t, 200, f.send("HEAD", "/photos", "").status)
 	f.server.connections.mutex.Lock()
 	defer f.server.connections.mutex.Unlock()
-	require.Len(t, f.server.connections.idleTimes, 1)
-	for connection := range f.server.connections.idleTimes {
+	require.Len(t, f.server.connections.elements, 1)
+	for connection := range f.server.connections.elements {
 		socket, err := connection.(*headerlimit.Connection).Conn.(syscall.Conn).SyscallConn()
 		require.NoError(t, err)
 		require.NoError(t, socket.Control(func(descriptor uintptr) {

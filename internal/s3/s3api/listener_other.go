@@ -3,11 +3,12 @@
 package s3api
 
 import (
+	"errors"
 	"net"
 	"time"
 )
 
-func blockHandshakes(net.Listener) bool { return false }
+func blockHandshakes(net.Listener) error { return errors.ErrUnsupported }
 
 func limitUnsentBytes(net.Listener) {}
 

@@ -1,7 +1,9 @@
 package s3api
 
 import (
+	"context"
 	"sync"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/model/object"
 )
@@ -11,6 +13,10 @@ const (
 	minDocumentMemoryBytes = 16 << 20
 	// bodyMemoryFactor lets the reservation of a body cover a usual response, which then is not refused after its effect.
 	bodyMemoryFactor = 4
+	// encodingMemoryFactor is the memory that building and encoding a response takes, in multiples of its size.
+	encodingMemoryFactor = 4
+	// maxEncodingWait bounds the wait of a request for Server.encodingMemory.
+	maxEncodingWait = 5 * time.Second
 )
 
 // documentMemory is the budget of complete XML bodies and responses. No caller can take all of it with slow
@@ -50,7 +56,32 @@ func (r *request) reserveDocumentMemory(size int) error {
 	return nil
 }
 
+// reserveEncodingMemory waits, in order of arrival, for the memory to build a response of about size bytes from the
+// cluster map. writeDocument releases it before it writes, so no request waits for another's client.
+func (r *request) reserveEncodingMemory(size int) error {
+	r.releaseEncodingMemory()
+	if size <= smallDocumentBytes {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, maxEncodingWait)
+	defer cancel()
+	byteCount := min(encodingMemoryFactor*int64(size), minDocumentMemoryBytes)
+	if r.server.encodingMemory.Acquire(ctx, byteCount) != nil {
+		return object.ErrSlowDown.WithMessage("No memory for a response of about %d bytes became free within %s. Reduce the request rate.", size, maxEncodingWait)
+	}
+	r.encodingBytes = byteCount
+	return nil
+}
+
+func (r *request) releaseEncodingMemory() {
+	if r.encodingBytes > 0 {
+		r.server.encodingMemory.Release(r.encodingBytes)
+		r.encodingBytes = 0
+	}
+}
+
 func (r *request) releaseDocumentMemory() {
+	r.releaseEncodingMemory()
 	if r.reservedBytes > 0 {
 		r.server.documentMemory.resizeReservation(getOrZero(r.accessKey).ID, r.reservedBytes, 0)
 	}

@@ -45,8 +45,8 @@ type request struct {
 	isTimeAmbiguous atomic.Bool
 	// documentMD5 is the digest of an XML body, once it has been read.
 	documentMD5 [md5.Size]byte
-	// reservedBytes is the request's part of Server.documentMemory.
-	reservedBytes int64
+	// reservedBytes and encodingBytes are the request's parts of Server.documentMemory and Server.encodingMemory.
+	reservedBytes, encodingBytes int64
 
 	bucketName    string
 	key           string
@@ -153,9 +153,9 @@ func (r *request) dispatch() error {
 	if r.http.Method != http.MethodOptions {
 		r.setCORSHeaders()
 	}
-	if r.server.connectionCount.Load() > r.server.maxConnections {
+	if r.server.connections.activeCount.Load() > r.server.maxConnections {
 		r.setHeader("Connection", "close")
-		return object.ErrSlowDown.WithMessage("The node has more than %d connections.", r.server.maxConnections)
+		return object.ErrSlowDown.WithMessage("The node has more than %d connections with a request in progress.", r.server.maxConnections)
 	}
 	if err := r.checkMap(); err != nil {
 		return err
@@ -173,8 +173,12 @@ func (r *request) dispatch() error {
 		return err
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		clusterMap := r.server.backend.GetMap()
-		if isStale, err := r.checkStaleBucket(r.runRoute(), clusterMap); !isStale || attemptCount == maxRouteAttemptCount {
+		// A long request retains only this record, because each superseded map has its own index of all buckets.
+		var bucket *cluster.Bucket
+		if clusterMap := r.server.backend.GetMap(); clusterMap != nil {
+			bucket = clusterMap.Buckets[r.bucketName]
+		}
+		if isStale, err := r.checkStaleBucket(r.runRoute(), bucket); !isStale || attemptCount == maxRouteAttemptCount {
 			return err
 		}
 	}
@@ -197,6 +201,11 @@ func (r *request) runRoute() error {
 	}
 	if err := cmp.Or(r.checkCallFence(), checkHeadersSupported(r.http.Header, r.route), r.checkSigV2URL()); err != nil {
 		return err
+	}
+	if r.route.flags&readsSettings != 0 {
+		if err := r.reserveEncodingMemory(r.bucket.EstimateSettingsSize()); err != nil {
+			return err
+		}
 	}
 	return r.route.handle(r)
 }

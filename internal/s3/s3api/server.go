@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/kavrel/kavrel/internal/base/audit"
@@ -67,10 +68,11 @@ type Config struct {
 	// TLSCertificateFile and TLSKeyFile, if set, enable HTTPS. Changed files take effect within ten seconds.
 	TLSCertificateFile string
 	TLSKeyFile         string
-	// Above MaxConnections a request gets 503 and its connection is closed;
-	// above twice as many, new connections are closed at once.
+	// Above MaxConnections requests in progress, a request gets 503 and its connection is closed. Above as many open
+	// connections, a new one replaces those that have been idle longest. At most twice as many are open.
 	MaxConnections int
-	// DocumentMemoryBytes bounds the large XML bodies and responses of running requests. At least 16 MiB are used.
+	// DocumentMemoryBytes bounds the large XML bodies and responses of running requests, and separately the responses
+	// that are being built from the cluster map. At least 16 MiB are used for each.
 	DocumentMemoryBytes int64
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
@@ -98,6 +100,7 @@ type Server struct {
 	verifier          sigv4.Verifier
 	documents         partialDocuments
 	documentMemory    documentMemory
+	encodingMemory    *semaphore.Weighted
 	trustedProxies    []netip.Prefix
 	policies          *policy.Cache
 	identities        webidentity.Verifier
@@ -109,7 +112,7 @@ type Server struct {
 	cancelRequests   context.CancelFunc
 	requestsCanceled <-chan struct{}
 	connectionCount  atomic.Int64
-	connections      connectionTracker
+	connections      *connectionTracker
 	transfers        transferTracker
 	pauses           pauseMeter
 	// startPauseMeter starts the one goroutine of pauses, which ends in Shutdown.
@@ -143,7 +146,8 @@ func NewServer(config Config) (*Server, error) {
 		logLimiter:         rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
 		router:             newRouter(),
 		documentMemory:     documentMemory{freeBytes: max(config.DocumentMemoryBytes, minDocumentMemoryBytes), bytesByKeyID: map[string]int64{}},
-		connections:        connectionTracker{idleTimes: map[net.Conn]time.Time{}},
+		encodingMemory:     semaphore.NewWeighted(max(config.DocumentMemoryBytes, minDocumentMemoryBytes)),
+		connections:        newConnectionTracker(),
 		trustedProxies:     config.TrustedProxies,
 		policies:           policy.NewCache(max(config.DocumentMemoryBytes, minDocumentMemoryBytes) / 2),
 		auditLog:           config.AuditLog,
@@ -208,7 +212,7 @@ func (s *Server) Serve(listener net.Listener) error {
 // After DisableKeepAlives, it also serves the requests that are on their way on open connections.
 func (s *Server) Shutdown(ctx context.Context) error {
 	if s.isKeepAliveDisabled.Load() {
-		s.connections.drainConnections(ctx)
+		s.connections.drainConnections(ctx, s.logger)
 	}
 	err := s.httpServer.Shutdown(ctx)
 	if err != nil {
@@ -241,8 +245,10 @@ func (s *Server) countConnection(connection net.Conn, state http.ConnState) {
 	headerlimit.RecordState(connection, state)
 	switch state {
 	case http.StateNew:
-		if s.connectionCount.Add(1) > 2*s.maxConnections {
-			_ = connection.Close()
+		s.connectionCount.Add(1)
+		for evicted := s.connections.evictIdleConnection(s.maxConnections); evicted != nil; evicted = s.connections.evictIdleConnection(s.maxConnections) {
+			// Closing the TLS layer would wait for a client that does not read.
+			_ = getRawConnection(evicted).Close()
 		}
 	case http.StateClosed:
 		s.connectionCount.Add(-1)

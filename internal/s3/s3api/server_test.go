@@ -102,13 +102,22 @@ func TestRefusedUploadKeepsConnectionUsable(t *testing.T) {
 func TestConnectionAndHeaderLimits(t *testing.T) {
 	f := newFixture(t, func(config *Config) { config.MaxConnections = 1 })
 	first := f.dialServer()
-	first.writeRequest(f.newRequest("GET", "/photos", ""), 0)
-	require.Equal(t, http.StatusOK, first.readResponse().status)
-	second, third := f.dialServer(), f.dialServer()
-	_, err := third.reader.ReadByte()
+	first.writeRequest(f.newRequest("PUT", "/photos/a", "xx"), 1)
+	// The request has been admitted once it reads its body.
+	require.Eventually(t, func() bool { return f.server.transfers.startedCount.Load() > 0 }, time.Minute, time.Millisecond)
+	second := f.dialServer()
+	second.writeRequest(f.newRequest("PUT", "/photos/b", "xx"), 1)
+	f.waitForActiveConnections(2)
+	_, err := f.dialServer().reader.ReadByte()
 	require.ErrorIs(t, err, io.EOF)
-	second.writeRequest(f.newRequest("GET", "/photos", ""), 0)
+	// The refusal follows the body.
+	_, err = second.Write([]byte("x"))
+	require.NoError(t, err)
 	require.Equal(t, "SlowDown", second.readResponse().code)
+	f.waitForActiveConnections(1)
+	_, err = first.Write([]byte("x"))
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, first.readResponse().status)
 
 	first.writeRequest(f.newRequest("GET", "/photos", "", "Cookie", strings.Repeat("x", 2*maxHeaderBytes)), 0)
 	response, err := http.ReadResponse(first.reader, nil)

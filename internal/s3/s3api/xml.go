@@ -74,6 +74,7 @@ func (r *request) writeDocument(status int, root xml.StartElement, document any)
 	if err := xml.NewEncoder(buffer).EncodeElement(document, root); err != nil {
 		return fmt.Errorf("%w: encode %s: %w", object.ErrInternal, root.Name.Local, err)
 	}
+	r.releaseEncodingMemory()
 	if root.Name.Local != "Error" {
 		if err := r.reserveDocumentMemory(buffer.Len()); err != nil {
 			return err
