@@ -24,6 +24,8 @@ const (
 	maxPollRetryWait = 2 * time.Second
 	// outsideFetchInterval is the period of fetchMapsOutsideTree.
 	outsideFetchInterval = time.Second
+	// leaderWaitTimeout is how long a control voter without a leader stays connected. It covers an election with a split vote.
+	leaderWaitTimeout = 300 * time.Millisecond
 )
 
 // distributor keeps the node's map current, and passes updates on to its children in the distribution tree.
@@ -105,13 +107,22 @@ func (d *distributor) followUpstream() {
 }
 
 // hasCurrentControlReplica reports whether this node is a control voter in contact with a leader.
+// A connected one awaits an election, because a disconnection would make its children back off during the new leader's first updates.
 func (d *distributor) hasCurrentControlReplica() bool {
-	group := d.getControlGroup()
-	if group == nil {
-		return false
+	for deadline := time.Now().Add(leaderWaitTimeout); ; {
+		group := d.getControlGroup()
+		if group == nil {
+			return false
+		}
+		status := group.GetStatus()
+		isVoter := status.Membership.IsVoter(status.ID) && slices.Contains(d.GetMap().Control.Nodes, d.self.ID)
+		if !isVoter || status.Leader != 0 {
+			return isVoter
+		}
+		if isConnected, _ := d.watchConnected(); !isConnected || time.Now().After(deadline) || !async.Sleep(d.ctx, pollInterval) {
+			return false
+		}
 	}
-	status := group.GetStatus()
-	return status.Leader != 0 && status.Membership.IsVoter(status.ID) && slices.Contains(d.GetMap().Control.Nodes, d.self.ID)
 }
 
 // pollUpstreams polls the first upstream that is connected to the control leader, and reports whether there was one.
