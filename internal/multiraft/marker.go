@@ -31,6 +31,8 @@ type marker struct {
 	inode    uint64
 	bootID   string
 	position syncPosition
+	// loadedTickets are those that this start has moved from the disk to the runtime directory.
+	loadedTickets savedTickets
 }
 
 // markerFormat has fixed-width numbers, so each write replaces the previous one completely.
@@ -98,6 +100,9 @@ func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_
 		return nil, err
 	}
 	isRolledBack = isRolledBack || isOutdated
+	if m.loadedTickets, err = loadTickets(config, node, batch, (isMatched || !isMarked) && !isRolledBack && !config.IsCopy); err != nil {
+		return nil, err
+	}
 	for _, group := range groups {
 		if err := planStart(config, batch, group, isMatched, isRolledBack); err != nil {
 			return nil, err

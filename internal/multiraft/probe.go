@@ -55,6 +55,8 @@ type probeAnswer struct {
 	History *appliedHistory `cbor:"12,keyasint,omitempty"`
 	// IsCopy means that the replica was copied, and that its log has not changed since.
 	IsCopy bool `cbor:"160,keyasint,omitempty" since:"4"`
+	// Predecessor, unless zero, is the lineage that the replica ended at a shutdown, whose witnesses have admitted this start.
+	Predecessor uint64 `cbor:"190,keyasint,omitempty" since:"5"`
 }
 
 func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
@@ -132,6 +134,7 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 	if answer.Record = lineage.getRecord(from); !lineage.isUnconfirmed {
 		answer.Lineage = lineage.ID
 	}
+	answer.Predecessor = h.redeemer.getPredecessor(request.Group, lineage.ID)
 	_, err = awaitResult(ctx, group, lineage.saved)
 	return answer, err
 }

@@ -67,7 +67,7 @@ type survey struct {
 	fenceTerm uint64
 	// isCopied means that the replica is in StateCopied.
 	isCopied bool
-	// hasRedeemedTickets means that this node has redeemed a majority of the token's tickets.
+	// hasRedeemedTickets means that this node has redeemed enough of the token's tickets.
 	hasRedeemedTickets bool
 }
 
@@ -91,8 +91,8 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for interval := minProbeRetryInterval; ; interval = min(2*interval, maxProbeRetryInterval) {
-		if tickets := s.lineage.Token.Tickets; len(tickets) > 0 && !s.hasRedeemedTickets {
-			s.hasRedeemedTickets = s.group.host.redeemTickets(tickets)
+		if len(s.lineage.Token.Tickets) > 0 && !s.hasRedeemedTickets {
+			s.hasRedeemedTickets = s.group.host.redeemer.awaitRedemptions(ctx, s.lineage.Token)
 		}
 		result := s.summarize()
 		if result.isFenceRequired && s.fenceTerm == 0 {
@@ -289,7 +289,8 @@ func (s *survey) checkVoterSet(voters []cluster.ReplicaID, result *surveyResult)
 func (s *survey) isConfirmed() bool {
 	if token := s.lineage.Token; len(token.Tickets) > 0 {
 		return s.hasConfirmingQuorum(func(node cluster.NodeID) bool {
-			return token.Holders[node] != 0 && s.isConfirmedBy(node) && (token.HasMarker || s.answers[node].Lineage == token.Holders[node])
+			answer, lineage := s.answers[node], token.Holders[node]
+			return lineage != 0 && s.isConfirmedBy(node) && (token.HasMarker || answer.Lineage == lineage || answer.Predecessor == lineage)
 		})
 	}
 	for holder, lineage := range s.lineage.Token.Holders {

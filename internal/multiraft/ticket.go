@@ -1,23 +1,29 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
-// A node that stops cleanly takes a ticket from some running nodes, its witnesses. A witness binds a ticket to the first
+// A node that stops cleanly takes a ticket from some other nodes, its witnesses. A witness binds a ticket to the first
 // marker that redeems it, so only one start of the disk or its copies gets a majority. Tickets are in the runtime directory,
 // so they outlast a restart of the witness, and restoring its disk cannot make one valid again.
+//
+// A witness that stops cleanly moves the tickets of its co-voters, the nodes that vote in one of its groups, to its disk.
+// To use such a ticket twice, both nodes must be rolled back, and so a majority of that group.
 
 const (
 	// With fewer than minWitnessCount witnesses, a majority of them would include both other voters.
@@ -26,12 +32,19 @@ const (
 )
 
 var (
-	issueTicketMethod  = peer.Method[peer.Empty, uint64]{Name: "raft.issue-ticket", Class: transport.ClassMetadata}
-	redeemTicketMethod = peer.Method[redemption, bool]{Name: "raft.redeem-ticket", Class: transport.ClassMetadata}
+	// issueTicketMethod exchanges two tickets, so that the receiver has enough witnesses if it is among the last to stop.
+	issueTicketMethod  = peer.Method[issuedTicket, issuedTicket]{Name: "raft.issue-ticket", Class: transport.ClassMetadata}
+	redeemTicketMethod = peer.Method[redemption, redemptionAnswer]{Name: "raft.redeem-ticket", Class: transport.ClassMetadata}
 )
 
 // ticketSet has the ticket of each witness of one stop.
 type ticketSet map[cluster.NodeID]uint64
+
+type issuedTicket struct {
+	Ticket uint64 `cbor:"1,keyasint,omitempty"`
+	// IsStopping means that the witness has begun a clean stop.
+	IsStopping bool `cbor:"2,keyasint,omitempty"`
+}
 
 // redemption binds a ticket to Redeemer, a syncPosition.Series. A restart that matches the marker keeps it, and may repeat the call.
 type redemption struct {
@@ -39,48 +52,65 @@ type redemption struct {
 	Redeemer uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-// ticketRedeemer redeems this node's tickets once for all its replicas.
-type ticketRedeemer struct {
-	// lock is held during the calls.
-	lock chan struct{}
-	// isAccepted has the answer for each ticket, and retryTimes the earliest next call for one without an answer.
-	isAccepted map[uint64]bool
-	retryTimes map[uint64]time.Time
+type redemptionAnswer struct {
+	IsAccepted bool `cbor:"1,keyasint,omitempty"`
+	// IsSaved means that the witness has stopped cleanly since it issued the ticket.
+	IsSaved bool `cbor:"2,keyasint,omitempty"`
 }
+
+// savedTickets has the ticket that this node held for each co-voter at a clean stop.
+type savedTickets map[cluster.NodeID]redemption
+
+func makeSavedTicketsKey() []byte { return metastore.SpaceNode.MakeNamedKey("saved-tickets") }
 
 func (h *Host) registerTicketHandlers() {
 	h.ticketLock = make(chan struct{}, 1)
-	h.redeemer = ticketRedeemer{lock: make(chan struct{}, 1), isAccepted: map[uint64]bool{}, retryTimes: map[uint64]time.Time{}}
+	h.startRedemptions()
 	issueTicketMethod.Handle(h.config.Endpoint, h.handleIssueTicket)
 	redeemTicketMethod.Handle(h.config.Endpoint, h.handleRedeemTicket)
 }
 
-// handleIssueTicket draws the ticket itself, so a delayed request cannot renew a redeemed one.
-func (h *Host) handleIssueTicket(_ context.Context, from cluster.NodeID, _ *peer.Empty) (*uint64, error) {
-	if h.isStopping.Load() {
-		return nil, ErrStopped
-	}
-	ticket := drawLineageID()
-	_, err := h.updateTicket(from, func(redemption) redemption { return redemption{Ticket: ticket} })
-	return &ticket, err
+func (h *Host) handleIssueTicket(_ context.Context, from cluster.NodeID, offered *issuedTicket) (*issuedTicket, error) {
+	h.redeemer.offeredTickets.Store(from, offered)
+	return h.issueTicket(from)
 }
 
-func (h *Host) handleRedeemTicket(_ context.Context, from cluster.NodeID, request *redemption) (*bool, error) {
+// issueTicket draws the ticket itself, so a delayed request cannot renew a redeemed one.
+// It returns an unredeemed one again, because a token of node may name it.
+func (h *Host) issueTicket(node cluster.NodeID) (*issuedTicket, error) {
+	stored, err := h.updateTicket(node, func(issued redemption) redemption {
+		if issued.Ticket == 0 || issued.Redeemer != 0 {
+			return redemption{Ticket: drawLineageID()}
+		}
+		return issued
+	})
+	return &issuedTicket{Ticket: stored.Ticket, IsStopping: h.isStopping.Load()}, err
+}
+
+func (h *Host) handleRedeemTicket(_ context.Context, from cluster.NodeID, request *redemption) (*redemptionAnswer, error) {
 	stored, err := h.updateTicket(from, func(issued redemption) redemption {
 		if issued.Ticket == request.Ticket && issued.Redeemer == 0 {
 			return *request
 		}
 		return issued
 	})
-	return new(stored == *request), err
+	return &redemptionAnswer{IsAccepted: stored == *request, IsSaved: h.writer.marker.loadedTickets[from].Ticket == request.Ticket}, err
 }
 
-// updateTicket replaces the latest ticket issued to node with the result of update, and returns that. Redeemer is zero until its redemption.
-// The file has the marker's format, so update receives the zero value after a reboot, and from a copy of the file.
-func (h *Host) updateTicket(node cluster.NodeID, update func(redemption) redemption) (_ redemption, err error) {
+// updateTicket calls updateTicketFile, unless Close has begun and may have saved the ticket.
+func (h *Host) updateTicket(node cluster.NodeID, update func(redemption) redemption) (redemption, error) {
 	h.ticketLock <- struct{}{}
 	defer func() { <-h.ticketLock }()
-	file, err := openMarkerFile(h.config, h.node.String()+"-"+node.String()+".ticket")
+	if h.ctx.Err() != nil {
+		return redemption{}, ErrStopped
+	}
+	return updateTicketFile(h.config, h.node, node, update)
+}
+
+// updateTicketFile replaces the latest ticket that witness issued to node with the result of update, and returns that. Redeemer is zero until its redemption.
+// The file has the marker's format, so update receives the zero value after a reboot, and from a copy of the file.
+func updateTicketFile(config Config, witness, node cluster.NodeID, update func(redemption) redemption) (_ redemption, err error) {
+	file, err := openMarkerFile(config, witness.String()+"-"+node.String()+".ticket")
 	if err != nil {
 		return redemption{}, err
 	}
@@ -97,68 +127,128 @@ func (h *Host) updateTicket(node cluster.NodeID, update func(redemption) redempt
 	return updated, file.write()
 }
 
-// requestTickets returns nil if fewer than minWitnessCount nodes issue one.
+// saveTickets moves the tickets of the co-voters to the disk. A file that kept its ticket could be redeemed beside a second runtime directory.
+func (h *Host) saveTickets() error {
+	if !h.isStopping.Load() || !h.hasClusterVersion(cluster.Version5) {
+		return nil
+	}
+	h.ticketLock <- struct{}{}
+	defer func() { <-h.ticketLock }()
+	saved := savedTickets{}
+	for node := range h.getCoVoters() {
+		if _, err := updateTicketFile(h.config, h.node, node, func(issued redemption) redemption {
+			saved[node] = issued
+			return redemption{}
+		}); err != nil {
+			return err
+		}
+	}
+	return h.config.Metadata.Set(makeSavedTicketsKey(), codec.Marshal(saved), pebble.Sync)
+}
+
+// loadTickets deletes the saved tickets in batch. If isTrusted, it moves them to the runtime directory and returns them.
+func loadTickets(config Config, witness cluster.NodeID, batch *pebble.Batch, isTrusted bool) (saved savedTickets, err error) {
+	if isTrusted {
+		_, err = metastore.GetRow(config.Metadata, makeSavedTicketsKey(), &saved)
+	}
+	for node, ticket := range saved {
+		_, updateErr := updateTicketFile(config, witness, node, func(redemption) redemption { return ticket })
+		err = errors.Join(err, updateErr)
+	}
+	return saved, errors.Join(err, batch.Delete(makeSavedTicketsKey(), nil))
+}
+
+func (h *Host) getCoVoters() map[cluster.NodeID]bool {
+	isCoVoter := map[cluster.NodeID]bool{}
+	for _, group := range h.ListGroups() {
+		if membership := group.status.Load().Membership; slices.Contains(membership.Voters, group.replica) {
+			for _, voter := range membership.Voters {
+				isCoVoter[voter.Node()] = true
+			}
+		}
+	}
+	delete(isCoVoter, h.node)
+	return isCoVoter
+}
+
+// listWitnessCandidates returns the other storage nodes, best first. The zones alternate, and co-voters precede the others in each.
+func (h *Host) listWitnessCandidates(records map[cluster.NodeID]*cluster.Node, isCoVoter map[cluster.NodeID]bool) []cluster.NodeID {
+	var coVoters, others []cluster.NodeID
+	nodes := slices.Sorted(maps.Keys(records))
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for _, node := range nodes {
+		switch {
+		case node == h.node || records[node].IsGatewayOnly || records[node].State == cluster.NodeGone:
+		case isCoVoter[node]:
+			coVoters = append(coVoters, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	nodes = slices.Concat(coVoters, others)
+	zoneCounts, indexesInZone := map[string]int{}, map[cluster.NodeID]int{}
+	for _, node := range nodes {
+		indexesInZone[node] = zoneCounts[records[node].Zone]
+		zoneCounts[records[node].Zone]++
+	}
+	slices.SortStableFunc(nodes, func(first, second cluster.NodeID) int {
+		return cmp.Compare(indexesInZone[first], indexesInZone[second])
+	})
+	return nodes
+}
+
+// requestTickets returns nil if fewer than minWitnessCount nodes have issued one. It calls every co-voter, which may need the offered ticket.
 func (h *Host) requestTickets() ticketSet {
 	if !h.hasClusterVersion(cluster.Version5) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, stopProbeTimeout)
 	defer cancel()
-	records := h.config.Maps.GetMap().Nodes
-	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(records)), func(id cluster.NodeID) bool {
-		return id == h.node || records[id].IsDown || records[id].IsGatewayOnly || records[id].State == cluster.NodeGone
-	})
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	tickets := ticketSet{}
-	for index, ticket := range async.Map(nodes[:min(len(nodes), maxWitnessCount)], func(node cluster.NodeID) *uint64 {
-		ticket, _ := issueTicketMethod.Call(ctx, h.config.Endpoint, node, &peer.Empty{}) // After an error, the node is no witness.
-		return ticket
-	}) {
-		if ticket != nil {
-			tickets[nodes[index]] = *ticket
+	records, isCoVoter := h.config.Maps.GetMap().Nodes, h.getCoVoters()
+	candidates := h.listWitnessCandidates(records, isCoVoter)
+	var calledNodes []cluster.NodeID
+	for _, node := range candidates {
+		if !records[node].IsDown && (len(calledNodes) < maxWitnessCount || isCoVoter[node]) {
+			calledNodes = append(calledNodes, node)
 		}
+	}
+	answers := async.Map(calledNodes, func(node cluster.NodeID) *issuedTicket {
+		offered, err := h.issueTicket(node)
+		if err != nil {
+			return nil
+		}
+		answer, _ := issueTicketMethod.Call(ctx, h.config.Endpoint, node, offered) // After an error, the node is absent.
+		return answer
+	})
+	issued := map[cluster.NodeID]*issuedTicket{}
+	for node, offered := range h.redeemer.offeredTickets.Range {
+		issued[node.(cluster.NodeID)] = offered.(*issuedTicket)
+	}
+	for index, answer := range answers {
+		if answer != nil {
+			issued[calledNodes[index]] = answer
+		}
+	}
+	return selectTickets(candidates, issued)
+}
+
+// selectTickets takes witnesses that have stopped only where the running ones are too few, and keeps those a majority if it can.
+func selectTickets(candidates []cluster.NodeID, issued map[cluster.NodeID]*issuedTicket) ticketSet {
+	tickets := ticketSet{}
+	addTickets := func(isStopping bool, maxCount int) {
+		for _, node := range candidates {
+			if ticket := issued[node]; ticket != nil && ticket.IsStopping == isStopping && len(tickets) < maxCount {
+				tickets[node] = ticket.Ticket
+			}
+		}
+	}
+	if addTickets(false, maxWitnessCount); len(tickets) > minWitnessCount/2 {
+		addTickets(true, minWitnessCount)
+	} else {
+		addTickets(true, maxWitnessCount)
 	}
 	if len(tickets) < minWitnessCount {
 		return nil
 	}
 	return tickets
-}
-
-// redeemTickets reports whether this node has redeemed a majority of tickets. It waits for no further witness once it has.
-func (h *Host) redeemTickets(tickets ticketSet) bool {
-	r := &h.redeemer
-	r.lock <- struct{}{}
-	defer func() { <-r.lock }()
-	type reply struct {
-		ticket     uint64
-		isAccepted *bool
-	}
-	ctx, cancel := context.WithTimeout(h.ctx, probeTimeout)
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	defer cancel()
-	missingCount, pendingCount, replies := len(tickets)/2+1, 0, make(chan reply, len(tickets))
-	for _, ticket := range tickets {
-		if r.isAccepted[ticket] {
-			missingCount--
-		}
-	}
-	for node, ticket := range tickets {
-		if _, isAnswered := r.isAccepted[ticket]; missingCount > 0 && !isAnswered && time.Until(r.retryTimes[ticket]) <= 0 {
-			pendingCount++
-			defer func() { r.retryTimes[ticket] = time.Now().Add(maxProbeRetryInterval) }()
-			calls.Go(func() {
-				isAccepted, _ := redeemTicketMethod.Call(ctx, h.config.Endpoint, node, &redemption{ticket, h.writer.marker.position.Series}) // A later call repeats it.
-				replies <- reply{ticket, isAccepted}
-			})
-		}
-	}
-	for ; missingCount > 0 && pendingCount > 0; pendingCount-- {
-		if received := <-replies; received.isAccepted != nil {
-			if r.isAccepted[received.ticket] = *received.isAccepted; *received.isAccepted {
-				missingCount--
-			}
-		}
-	}
-	return missingCount <= 0
 }

@@ -5,6 +5,7 @@ func listStartupGuards() []guard {
 		lineagePath    = "internal/multiraft/lineage.go"
 		divergencePath = "internal/multiraft/divergence.go"
 		markerPath     = "internal/multiraft/marker.go"
+		redemptionPath = "internal/multiraft/redemption.go"
 		copyPath       = "internal/multiraft/copy.go"
 		surveyPath     = "internal/multiraft/survey.go"
 	)
@@ -71,6 +72,16 @@ func listStartupGuards() []guard {
 			nameScenario("TestTicketsNeedAVoterThatWasNotRestored")},
 		{"I6", "any holder suffices only with the marker of the stop", markerPath, " && (lineage.ID == 0 || lineage.Token.HasMarker)", "",
 			nameScenario("TestTicketsNeedAVoterThatWasNotRestored")},
+		{"I6", "a holder counts through its tickets only after a shutdown", redemptionPath, "counts.savedCount <", "counts.acceptedCount <",
+			namePackageTest("multiraft", "TestPredecessorNeedsTheSavedTicketsOfItsOwnStart")},
+		{"I6", "a later lineage has no predecessor", redemptionPath, "row.ID != lineage || ", "",
+			namePackageTest("multiraft", "TestPredecessorNeedsTheSavedTicketsOfItsOwnStart")},
+		{"I6", "a marker and its tickets intersect every majority of tickets", redemptionPath, "len(t.Tickets) - len(t.Tickets)/2", "len(t.Tickets) / 2",
+			namePackageTest("multiraft", "TestTwoStartsShareAWitness")},
+		{"I6", "only redeemed tickets are renewed", "internal/multiraft/token.go", " || !g.host.redeemer.awaitRedemptions(ctx, unused)", "",
+			nameScenario("TestRefusedCopyGetsNoNewTicketsFromACleanStop")},
+		{"I6", "a rolled-back witness loads no ticket", markerPath, "(isMatched || !isMarked) && !isRolledBack && !config.IsCopy", "true",
+			namePackageTest("multiraft", "TestSavedTicketIsRedeemedOnce")},
 		{"I6", "no automatic skip after an unconfirmed start with a token", "internal/multiraft/skip.go", "lineage.Token.Lineage != 0 && lineage.ID != 0", "false",
 			nameScenario("TestSkipAbsentAfterRefusesARestoredTokenAtEachStart")},
 		{"I6", "no automatic skip after a later beacon", "internal/multiraft/skip.go", "case heard > own:", "case heard > own: return nil; case false:",

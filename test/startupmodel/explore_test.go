@@ -33,6 +33,12 @@ type faults struct {
 	isLastVoterReachable bool
 	// witnessedVoters can stop with tickets of the other voters and of a fourth node.
 	witnessedVoters []uint8
+	// hasLateStops lets witnessedVoters stop beside stopped voters, and save their tickets. isShutdown sets model.hasShutdown.
+	hasLateStops, isShutdown bool
+	// hasUnconfirmedStops lets witnessedVoters stop cleanly before a voter has confirmed their token.
+	hasUnconfirmedStops bool
+	// areWitnessesReachable makes each start redeem all its tickets at once.
+	areWitnessesReachable bool
 	// The remaining fields apply to restoredVoters. A live copy is a snapshot of a running voter's disk.
 	hasLiveCopies, hasSecondRuntimeDirectory, hasUnmarkedSyncs, hasDelayedRequests bool
 }
@@ -60,7 +66,7 @@ func (e *explorer) addPairActions(from, to uint8) {
 	if from < to {
 		e.addAction(fmt.Sprintf("%d and %d commit", from, to), func() bool { return sender.isActive() && receiver.isActive() }, func() { e.commitWrite(from, to) })
 	}
-	if slices.Contains(e.stoppedVoters, from) && !e.hasOnlyCrashes {
+	if slices.Contains(e.stoppedVoters, from) && !e.hasOnlyCrashes && !e.hasLateStops {
 		e.addAction(fmt.Sprintf("%d plans a token for %d", from, to),
 			func() bool { return e.remainingStops > 0 && sender.isActive() && receiver.isRunning }, func() { e.planToken(from, to) })
 	}
@@ -74,7 +80,12 @@ func (e *explorer) addProcessActions(index uint8) {
 	isStopped := func() bool { return !v.isRunning }
 	canStop := func() bool { return v.isRunning && e.remainingStops > 0 }
 	e.addAction(fmt.Sprintf("%d advances its check", index), func() bool { return v.isRunning }, func() { e.advanceCheck(index) })
-	e.addAction(fmt.Sprintf("%d starts", index), isStopped, func() { e.startVoter(index, true) })
+	e.addAction(fmt.Sprintf("%d starts", index), isStopped, func() {
+		e.startVoter(index, true)
+		for witness := uint8(0); e.areWitnessesReachable && witness < nodeCount; witness++ {
+			e.redeemTicket(index, witness)
+		}
+	})
 	e.addAction(fmt.Sprintf("%d stops", index), canStop, func() { e.remainingStops--; e.stopVoter(index, true) })
 	e.addAction(fmt.Sprintf("%d reboots", index), func() bool { return isStopped() && !e.hasOnlyCrashes }, func() { v.markers[0] = position{} })
 	if !slices.Contains(e.restoredVoters, index) {
@@ -99,7 +110,16 @@ func (e *explorer) addProcessActions(index uint8) {
 
 func (e *explorer) addWitnessActions(index uint8) {
 	e.addAction(fmt.Sprintf("%d plans a witnessed token", index),
-		func() bool { return e.remainingStops > 0 && e.canPlanWitnessedToken(index) }, func() { e.planWitnessedToken(index) })
+		func() bool { return !e.hasLateStops && e.remainingStops > 0 && e.canPlanWitnessedToken(index) }, func() { e.planWitnessedToken(index) })
+	v := &e.voters[index]
+	e.addAction(fmt.Sprintf("%d stops with tickets", index), func() bool { return e.hasLateStops && e.remainingStops > 0 && v.isActive() }, func() {
+		e.remainingStops--
+		e.planWitnessedToken(index)
+		e.stopVoter(index, true)
+	})
+	e.addAction(fmt.Sprintf("%d stops unconfirmed", index), func() bool {
+		return e.hasUnconfirmedStops && e.remainingStops > 0 && v.isUnconfirmed && v.disk.token.ticket != 0
+	}, func() { e.remainingStops--; e.stopUnconfirmedVoter(index) })
 	for witness := range uint8(nodeCount) {
 		e.addAction(fmt.Sprintf("%d redeems the ticket of %d", index, witness),
 			func() bool { return e.tickets[witness][index] != 0 }, func() { e.redeemTicket(index, witness) })
@@ -117,6 +137,7 @@ func (e *explorer) finishRestore(voters ...*voter) {
 
 func newExplorer(bounds faults, removedRule rule) *explorer {
 	e := &explorer{model: model{removedRule: removedRule, areAllReachable: bounds.isLastVoterReachable}, faults: bounds}
+	e.hasShutdown, e.savesTickets = bounds.isShutdown, bounds.hasLateStops
 	for _, pair := range voterPairs {
 		e.addPairActions(pair.from, pair.to)
 	}
@@ -149,6 +170,8 @@ const (
 	violationPairWaits        = "two voters that stopped together wait for the absent voter"
 	violationRebootWaits      = "a clean reboot waits for the absent voter"
 	violationLateFailureWaits = "a clean reboot waits for a voter that failed during it"
+	violationShutdownWaits    = "a shutdown and a reboot of all nodes wait for the absent voter"
+	violationSecondStopWaits  = "a second clean reboot waits for the absent voter"
 )
 
 // runWithoutFaults starts the voters at indexes and lets them exchange probes. It reports whether all become active.
@@ -178,11 +201,41 @@ func servesAfterLateFailure(m model) bool {
 	m.planWitnessedToken(0)
 	m.stopVoter(0, true)
 	m.stopVoter(2, true)
-	m.voters[0].markers[0] = position{}
-	m.startVoter(0, true)
-	for witness := range uint8(nodeCount) {
-		m.redeemTicket(0, witness)
+	rebootAndRedeem(&m, 0)
+	return runWithoutFaults(&m, 0, 1)
+}
+
+// rebootAndRedeem starts the stopped voters at indexes without their markers, and lets them reach every witness but voter 2.
+func rebootAndRedeem(m *model, indexes ...uint8) {
+	for _, index := range indexes {
+		m.voters[index].markers[0] = position{}
+		m.startVoter(index, true)
 	}
+	for _, index := range indexes {
+		for _, witness := range []uint8{0, 1, 3} {
+			m.redeemTicket(index, witness)
+		}
+	}
+}
+
+// servesAfterShutdown stops voters 0 and 1 in turn beside the absent voter 2.
+func servesAfterShutdown(m model) bool {
+	m.stopVoter(2, true)
+	for _, index := range twoVoters {
+		m.planWitnessedToken(index)
+		m.stopVoter(index, true)
+	}
+	rebootAndRedeem(&m, 0, 1)
+	return runWithoutFaults(&m, 0, 1)
+}
+
+// servesAfterSecondStop reboots voter 0 twice before it reaches voter 1.
+func servesAfterSecondStop(m model) bool {
+	m.planWitnessedToken(0)
+	m.stopVoter(0, true)
+	rebootAndRedeem(&m, 0)
+	m.stopUnconfirmedVoter(0)
+	rebootAndRedeem(&m, 0)
 	return runWithoutFaults(&m, 0, 1)
 }
 
@@ -202,6 +255,12 @@ func findViolation(m *model, bounds *faults) string {
 	}
 	if len(bounds.witnessedVoters) > 0 && m.canPlanWitnessedToken(0) && !servesAfterLateFailure(*m) {
 		return violationLateFailureWaits
+	}
+	if bounds.isShutdown && !servesAfterShutdown(*m) {
+		return violationShutdownWaits
+	}
+	if bounds.hasUnconfirmedStops && !servesAfterSecondStop(*m) {
+		return violationSecondStopWaits
 	}
 	trial = *m
 	trial.probeVoter(0, 1)
@@ -294,6 +353,16 @@ var (
 		hasSecondRuntimeDirectory: true, hasUnmarkedSyncs: true,
 	}
 	witnessedPair = faults{stopCount: 3, stoppedVoters: twoVoters, restoredVoters: twoVoters, witnessedVoters: twoVoters, isRestoredTogether: true}
+	shutdown      = faults{stopCount: 2, stoppedVoters: allVoters, restoredVoters: firstVoter, witnessedVoters: allVoters, hasLateStops: true, isShutdown: true}
+	// shutdownAndRestores restores a witness too.
+	shutdownAndRestores = faults{stopCount: 2, stoppedVoters: twoVoters, restoredVoters: twoVoters, witnessedVoters: twoVoters, hasLateStops: true, isShutdown: true}
+	shutdownPair        = faults{
+		stopCount: 3, stoppedVoters: twoVoters, restoredVoters: twoVoters, witnessedVoters: twoVoters, isRestoredTogether: true,
+		hasLateStops: true, isShutdown: true, areWitnessesReachable: true,
+	}
+	secondStops = faults{
+		stopCount: 3, stoppedVoters: firstVoter, restoredVoters: firstVoter, witnessedVoters: firstVoter, hasLateStops: true, hasUnconfirmedStops: true, hasLiveCopies: true,
+	}
 )
 
 func TestEveryReachableStateIsSafeAndLive(t *testing.T) {
@@ -303,6 +372,7 @@ func TestEveryReachableStateIsSafeAndLive(t *testing.T) {
 		"marker copies": markerCopies, "pair with markers": pairWithMarkers, "pair of memory images": pairInMemory,
 		"file copies": fileCopies, "pair from files": pairFromFiles, "moved voters": movedVoters,
 		"witnessed stops": witnessedStops, "witnessed unmarked syncs": witnessedSyncs, "witnessed pair": witnessedPair,
+		"shutdown and pair": shutdownPair, "shutdown": shutdown, "shutdown and restores": shutdownAndRestores, "second stops": secondStops,
 	} {
 		t.Run(name, func(t *testing.T) {
 			bounds.stopCount += uint8(*extraStopCount)
@@ -342,6 +412,9 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		ruleWitnessMajority:   {witnessedStops, violationLostWrite},
 		ruleSingleRedemption:  {witnessedStops, violationLostWrite},
 		ruleWitnessedHolder:   {witnessedPair, violationLostWrite},
+		ruleCountSuccessor:    {shutdown, violationShutdownWaits},
+		ruleRenewTickets:      {secondStops, violationSecondStopWaits},
+		ruleRenewOnlyRedeemed: {secondStops, violationLostWrite},
 	} {
 		t.Run(string(removedRule), func(t *testing.T) {
 			stateCount, violation, trace := exploreStates(expected.bounds, removedRule)
@@ -357,4 +430,22 @@ func TestMemoryImageBesideAnAbsentVoterLosesAWrite(t *testing.T) {
 	_, violation, trace := exploreStates(bounds, "")
 	require.Equal(t, violationLostWrite, violation)
 	t.Log(trace)
+}
+
+// This is the limit of a majority that is rolled back in place. Witness 3 misses the first start, and witness 0 forgets it.
+func TestRestoredPairLosesAWriteIfAWitnessMissedItsStart(t *testing.T) {
+	bounds := shutdownPair
+	bounds.areWitnessesReachable = false
+	e := newExplorer(bounds, "")
+	e.state = makeInitialState(bounds.stopCount)
+	const trace = "0 stops with tickets; 0 is copied; 1 stops with tickets; 1 is copied; 1 starts; 1 probes 2; 1 redeems the ticket of 2; " +
+		"0 starts; 1 redeems the ticket of 0; 1 advances its check; 1 and 2 commit; 0 and 1 are restored; 0 reboots; 0 starts; 1 reboots; 1 starts; " +
+		"0 redeems the ticket of 1; 0 redeems the ticket of 3; 1 redeems the ticket of 0; 1 redeems the ticket of 3; " +
+		"0 probes 1; 1 probes 0; 0 advances its check; 1 advances its check; 0 and 1 commit"
+	for name := range strings.SplitSeq(trace, "; ") {
+		next := e.actions[slices.IndexFunc(e.actions, func(a action) bool { return a.name == name })]
+		require.True(t, next.isEnabled(), name)
+		next.apply()
+	}
+	require.True(t, e.isWriteLost)
 }

@@ -37,6 +37,9 @@ const (
 	ruleWitnessMajority   rule = "a start redeems a majority of its tickets"
 	ruleSingleRedemption  rule = "a ticket is redeemed once"
 	ruleWitnessedHolder   rule = "tickets need a holder that has kept its lineage"
+	ruleCountSuccessor    rule = "after a shutdown a holder counts through its own tickets"
+	ruleRenewTickets      rule = "an unconfirmed voter renews the tickets that it has redeemed"
+	ruleRenewOnlyRedeemed rule = "an unconfirmed voter renews no other tickets"
 )
 
 // position is a sync position. The zero value is an absent marker.
@@ -63,6 +66,9 @@ type disk struct {
 	isUndetectedCopy, isCopied bool
 	// hasCopiedLog means that the log has not changed since a start found a copy.
 	hasCopiedLog bool
+	// savedTickets are those that the node held for the other voters at a clean stop, and savedRedeemers their redeemers.
+	savedTickets, savedRedeemers [voterCount]uint8
+	hasSavedTickets              bool
 }
 
 // process is the state that a crash discards.
@@ -75,6 +81,8 @@ type process struct {
 	hasSeenLatestWrite bool
 	plannedToken       token
 	isRedeemed         [nodeCount]bool
+	// predecessor, unless zero, is the lineage of the token whose confirmation began the current one.
+	predecessor uint8
 }
 
 type voter struct {
@@ -128,6 +136,8 @@ type model struct {
 	drawnCount  uint8
 	// areAllReachable means that no first probe of voter 2, which then never stops, fails.
 	areAllReachable bool
+	// hasShutdown means that every witness has saved its tickets at a clean stop. savesTickets lets a restore undo a redemption.
+	hasShutdown, savesTickets bool
 }
 
 // drawID returns a value that no normalized state contains.
@@ -146,6 +156,10 @@ func (m *model) startVoter(index uint8, isMarked bool) {
 	if marked.count > d.position.count {
 		d.isRolledBack, d.position.count = true, marked.count
 	}
+	if d.hasSavedTickets && (isMatched || marked == position{}) && !d.isUndetectedCopy {
+		m.tickets[index], m.redeemers[index] = d.savedTickets, d.savedRedeemers
+	}
+	d.savedTickets, d.savedRedeemers, d.hasSavedTickets = [voterCount]uint8{}, [voterCount]uint8{}, false
 	if !isMatched {
 		d.position.series = m.drawID()
 	} else if m.hasRule(ruleWriteMarkerFirst) {
@@ -225,11 +239,23 @@ func (m *model) probeVoter(from, to uint8) {
 	holderRule := ruleUnchangedHolder
 	if sender.disk.token.ticket != 0 {
 		holderRule = ruleWitnessedHolder
+		isHolderUnchanged = isHolderUnchanged || m.getPredecessor(receiver) == sender.disk.token.holderLineages[to]
 	}
 	if sender.isUnconfirmed && receiver.disk.records[from] == sender.disk.lineage &&
 		(sender.disk.token.lineage == 0 || isHolderUnchanged || sender.disk.token.hasMarker || !m.hasRule(holderRule) || sender.disk.token.holderLineages[to] == 0) {
 		sender.hasConfirmation = true
 	}
+}
+
+// getPredecessor corresponds to ticketRedeemer.getPredecessor.
+func (m *model) getPredecessor(v *voter) uint8 {
+	switch {
+	case !m.hasRule(ruleCountSuccessor) || !m.hasShutdown:
+		return 0
+	case v.isUnconfirmed && m.hasRedeemedEnough(v):
+		return v.disk.token.lineage
+	}
+	return v.predecessor
 }
 
 func (m *model) mustHearAllVoters() bool { return m.areAllReachable && m.hasRule(ruleHearReachable) }
@@ -249,7 +275,7 @@ func (m *model) advanceCheck(index uint8) {
 	switch v := &m.voters[index]; {
 	case m.mustHearAllVoters() && !v.isAnswered[2]:
 	case v.hasConfirmation && (v.disk.token.ticket == 0 || m.hasRedeemedEnough(v)):
-		v.disk.token, v.process = token{}, process{isRunning: true, hasSeenLatestWrite: v.hasSeenLatestWrite}
+		v.disk.token, v.process = token{}, process{isRunning: true, hasSeenLatestWrite: v.hasSeenLatestWrite, predecessor: m.getPredecessor(v)}
 		v.syncDisk(true)
 	case !v.hasAllAnswers() && (m.hasRule(ruleAwaitBothPeers) || countTrue(v.isAnswered) == 0):
 	case v.disk.isCopied:
@@ -276,22 +302,50 @@ func (m *model) planToken(index, holder uint8) {
 	}
 }
 
-// planWitnessedToken corresponds to PrepareStop while all other nodes answer.
+// planWitnessedToken corresponds to PrepareStop with enough witnesses. One that has stopped issued its ticket at that stop.
 func (m *model) planWitnessedToken(index uint8) {
 	if !m.hasRule(ruleLeaveTickets) {
 		return
 	}
-	planned := token{lineage: m.voters[index].disk.lineage, ticket: m.drawID()}
-	for witness := range uint8(nodeCount) {
-		if witness == index {
-			continue
-		}
-		if m.tickets[witness][index], m.redeemers[witness][index] = planned.ticket, 0; witness < voterCount {
-			m.probeVoter(index, witness)
-			planned.holderLineages[witness] = m.voters[witness].disk.lineage
+	v := &m.voters[index]
+	planned := token{lineage: v.disk.lineage, ticket: m.issueTickets(index)}
+	for holder := range uint8(voterCount) {
+		if holder != index && m.voters[holder].isRunning {
+			m.probeVoter(index, holder)
 		}
 	}
-	m.voters[index].plannedToken = planned
+	planned.holderLineages = v.disk.records
+	v.plannedToken = planned
+}
+
+// issueTickets returns the new ticket that each witness holds for the voter at index.
+func (m *model) issueTickets(index uint8) uint8 {
+	ticket := m.drawID()
+	for witness := range uint8(nodeCount) {
+		if witness != index {
+			m.tickets[witness][index], m.redeemers[witness][index] = ticket, 0
+		}
+	}
+	for witness := range m.voters {
+		v := &m.voters[witness]
+		for _, d := range []*disk{&v.image, &v.disk} {
+			if d.hasSavedTickets && witness != int(index) && d.position == v.disk.position {
+				d.savedTickets[index], d.savedRedeemers[index] = ticket, 0
+			}
+		}
+	}
+	return ticket
+}
+
+// stopUnconfirmedVoter corresponds to PrepareStop and Close of a voter that has not used its token.
+func (m *model) stopUnconfirmedVoter(index uint8) {
+	v := &m.voters[index]
+	if ticket := m.issueTickets(index); m.hasRule(ruleRenewTickets) && (m.hasRedeemedEnough(v) || !m.hasRule(ruleRenewOnlyRedeemed)) {
+		v.disk.token.ticket, v.disk.token.isSealed = ticket, true
+		v.syncDisk(true)
+		v.syncDisk(true)
+	}
+	m.stopVoter(index, true)
 }
 
 func (m *model) canPlanWitnessedToken(index uint8) bool {
@@ -325,6 +379,10 @@ func (m *model) stopVoter(index uint8, isMarked bool) {
 	if v.plannedToken.lineage != 0 {
 		v.disk.lineage, v.disk.token = 0, v.plannedToken
 		v.disk.token.isSealed = isMarked || !m.hasRule(ruleSealToken)
+		if m.savesTickets && isMarked {
+			v.disk.savedTickets, v.disk.savedRedeemers, v.disk.hasSavedTickets = m.tickets[index], m.redeemers[index], true
+			m.tickets[index], m.redeemers[index] = [voterCount]uint8{}, [voterCount]uint8{}
+		}
 		if v.syncDisk(isMarked); isMarked {
 			v.syncDisk(true)
 		}

@@ -18,7 +18,7 @@ func normalizeState(s *state) {
 	}
 	for index := range uint8(voterCount) {
 		v := &s.voters[index]
-		lineages := append(make([]*uint8, 0, 16), &v.disk.lineage, &v.disk.token.lineage, &v.plannedToken.lineage, &v.image.lineage, &v.image.token.lineage)
+		lineages := append(make([]*uint8, 0, 16), &v.disk.lineage, &v.disk.token.lineage, &v.plannedToken.lineage, &v.image.lineage, &v.image.token.lineage, &v.predecessor)
 		for peerIndex := range s.voters {
 			peer := &s.voters[peerIndex]
 			lineages = append(lineages, &peer.disk.records[index], &peer.image.records[index])
@@ -33,27 +33,44 @@ func normalizeState(s *state) {
 		}
 		renameIDs(lineages...)
 		series := append(make([]*uint8, 0, 8), &v.disk.position.series, &v.image.position.series, &v.markers[0].series, &v.markers[1].series)
-		for witness := range s.redeemers {
+		stored := listStoredTickets(s, index)
+		for _, held := range stored {
 			// A ticket whose redeemer no longer exists cannot be redeemed again.
-			redeemer := &s.redeemers[witness][index]
-			if s.tickets[witness][index] == 0 || *redeemer != 0 && !slices.ContainsFunc(series, func(id *uint8) bool { return *id == *redeemer }) {
-				s.tickets[witness][index], *redeemer = 0, 0
+			if *held.ticket == 0 || *held.redeemer != 0 && !slices.ContainsFunc(series, func(id *uint8) bool { return *id == *held.redeemer }) {
+				*held.ticket, *held.redeemer = 0, 0
 			}
-			series = append(series, redeemer)
+			series = append(series, held.redeemer)
 		}
-		normalizeTickets(s, index)
+		normalizeTickets(v, stored)
 		renameIDs(series...)
 		compressCounts(&v.disk.position.count, &v.image.position.count, &v.markers[0].count, &v.markers[1].count)
 	}
 }
 
-// normalizeTickets drops the tickets of the voter at index that no token names, and renames the others.
-func normalizeTickets(s *state, index uint8) {
-	v := &s.voters[index]
-	tickets := append(make([]*uint8, 0, 8), &v.disk.token.ticket, &v.image.token.ticket, &v.plannedToken.ticket)
+type storedTicket struct{ ticket, redeemer *uint8 }
+
+// listStoredTickets returns the tickets of the voter at index in every runtime directory, and those on a disk or copy.
+func listStoredTickets(s *state, index uint8) []storedTicket {
+	stored := make([]storedTicket, 0, nodeCount+2*voterCount)
 	for witness := range s.tickets {
-		if ticket := &s.tickets[witness][index]; *ticket != *tickets[0] && *ticket != *tickets[1] && *ticket != *tickets[2] {
-			*ticket, s.redeemers[witness][index] = 0, 0
+		stored = append(stored, storedTicket{&s.tickets[witness][index], &s.redeemers[witness][index]})
+	}
+	for witness := range s.voters {
+		for _, d := range [...]*disk{&s.voters[witness].disk, &s.voters[witness].image} {
+			if d.hasSavedTickets {
+				stored = append(stored, storedTicket{&d.savedTickets[index], &d.savedRedeemers[index]})
+			}
+		}
+	}
+	return stored
+}
+
+// normalizeTickets drops the stored tickets that no token of v names, and renames the others.
+func normalizeTickets(v *voter, stored []storedTicket) {
+	tickets := append(make([]*uint8, 0, 16), &v.disk.token.ticket, &v.image.token.ticket, &v.plannedToken.ticket)
+	for _, held := range stored {
+		if ticket := held.ticket; *ticket != *tickets[0] && *ticket != *tickets[1] && *ticket != *tickets[2] {
+			*ticket, *held.redeemer = 0, 0
 		} else if *ticket != 0 {
 			tickets = append(tickets, ticket)
 		}

@@ -1,0 +1,148 @@
+package scenarios
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+func stopInTurn(machines ...*machine) {
+	for _, m := range machines {
+		m.Stop()
+	}
+}
+
+func stopTogether(machines ...*machine) {
+	var stops sync.WaitGroup
+	for _, m := range machines {
+		stops.Go(m.Stop)
+	}
+	stops.Wait()
+}
+
+func rebootMachines(machines ...*machine) {
+	for _, m := range machines {
+		m.CutPower(0)
+	}
+}
+
+func TestShutdownServesWithoutOneNode(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		nodeCount, absentIndex int
+		stop                   func(...*machine)
+	}{
+		{"together", 4, 0, stopTogether},
+		{"together", 6, 0, stopTogether},
+		{"in turn", 6, 0, stopInTurn},
+		{"in turn", 6, 4, stopInTurn},
+		{"in turn", 12, 11, stopInTurn},
+		{"after its failure", 6, 0, func(machines ...*machine) { machines[0].Kill(); stopTogether(machines[1:]...) }},
+	} {
+		t.Run(fmt.Sprintf("%s,nodes=%d,absent=%d", test.name, test.nodeCount, test.absentIndex), func(t *testing.T) {
+			runScenario(t, simcluster.Config{NodeCount: test.nodeCount, ShardCount: 4 * test.nodeCount}, func(t *testing.T, f *fixture) {
+				machines := slices.Clone(f.ListMachines())
+				f.putObjects(machines[0], 48)
+				f.requireHealed()
+				test.stop(machines...)
+				rebootMachines(machines...)
+				returned := excludeMachines(machines, machines[test.absentIndex])
+				f.startMachines(returned...)
+				time.Sleep(5 * time.Second)
+				f.requireObjects(returned[0])
+				f.putObjects(returned[0], 48)
+				f.startMachines(machines[test.absentIndex])
+				f.requireHealed()
+			})
+		})
+	}
+}
+
+// Each node has four witnesses, of which two return.
+func TestMajorityOfNodesServesAfterAShutdownWithoutAReboot(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 5}, func(t *testing.T, f *fixture) {
+		absent, first, second := f.getShardMachines()
+		f.putObjects(first, 3)
+		f.requireHealed()
+		stopTogether(f.ListMachines()...)
+		f.startMachines(first, second, excludeMachines(f.ListMachines(), absent, first, second)[0])
+		time.Sleep(5 * time.Second)
+		f.requireObjects(first)
+	})
+}
+
+// The first start redeems its tickets, and stops before a voter can confirm it.
+func TestSecondCleanRebootServesBesideAFailedVoter(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 8}, func(t *testing.T, f *fixture) {
+		rebooted, late, failed := f.getShardMachines()
+		f.putObjects(rebooted, 3)
+		f.requireHealed()
+		rebooted.Stop()
+		late.Kill()
+		failed.Kill()
+		f.startMachines(rebooted)
+		time.Sleep(5 * time.Second)
+		rebooted.Stop()
+		rebootMachines(rebooted)
+		f.startMachines(rebooted, late)
+		time.Sleep(5 * time.Second)
+		f.requireObjects(rebooted, late)
+	})
+}
+
+// The copies are those of the shutdown. The witnesses start after the full checks have ended, and b has the only other copy of the write.
+func TestCopiesOfAShutdownStartOnlyOnce(t *testing.T) {
+	for _, restoredCount := range []int{1, 2} {
+		runScenario(t, simcluster.Config{NodeCount: 6, ShardCount: 24}, func(t *testing.T, f *fixture) {
+			key, clusterMap := formatKey(0), f.GetMap()
+			voters := f.listVoters(clusterMap.LocatePosition(clusterMap.Buckets[bucketName].ComputePosition(key)))
+			a, b, c := voters[0], voters[1], voters[2]
+			f.requireHealed()
+			stopTogether(f.ListMachines()...)
+			rebootMachines(f.ListMachines()...)
+			restored := []*machine{a, c}[:restoredCount]
+			images := []simcluster.Disks{a.CaptureImage(), c.CaptureImage()}
+			if restoredCount == 2 {
+				f.startMachines(a, b, c)
+				time.Sleep(5 * time.Second)
+			}
+			f.startMachines(excludeMachines(f.ListMachines(), append(f.ListRunningMachines(), c)...)...)
+			time.Sleep(5 * time.Second)
+			f.putObjects(b, 1)
+			stopTogether(f.ListRunningMachines()...)
+			for index, m := range restored {
+				m.RestoreImage(images[index])
+			}
+			rebootMachines(f.ListMachines()...)
+			f.startMachines(excludeMachines(f.ListMachines(), b)...)
+			time.Sleep(5 * time.Second)
+			f.requireStatus(http.StatusServiceUnavailable, a, http.MethodGet, key, nil)
+			f.requireStatus(http.StatusServiceUnavailable, c, http.MethodPut, key, f.objects[key])
+		})
+	}
+}
+
+// The witnesses refuse the copy, because the original has started and committed with b.
+func TestRefusedCopyGetsNoNewTicketsFromACleanStop(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 6}, func(t *testing.T, f *fixture) {
+		a, b, c := f.getShardMachines()
+		a.Stop()
+		image := a.CaptureImage()
+		c.Kill()
+		f.startMachines(a)
+		f.putObjects(b, 1)
+		b.Kill()
+		a.RestoreImage(image)
+		rebootMachines(a)
+		f.startMachines(a)
+		time.Sleep(5 * time.Second)
+		a.Stop()
+		f.startMachines(a, c)
+		f.requireUnavailable(formatKey(0), a, c)
+	})
+}
