@@ -119,6 +119,8 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 			group.recordLineage(from, request.ExpectedRecord, request.Lineage)
 			group.recordQuarantine(from, request.QuarantinedReplica)
 			lineage = group.lineage.Load()
+			// A restarted member would otherwise hear nothing from its leader until the next tick.
+			group.sendHeartbeats([]cluster.NodeID{from})
 		}
 		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)
 		return &probeAnswer{
