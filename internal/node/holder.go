@@ -36,9 +36,6 @@ func (n *Node) saveEpoch(epoch uint64) error {
 
 // createHolder returns the identity of this process. The clock only spares a restored disk a refusal and a restart.
 func (n *Node) createHolder() (holder transport.Holder, err error) {
-	if n.config.IsGatewayOnly {
-		return holder, nil
-	}
 	if err := n.checkDuplicateFile(); err != nil {
 		return holder, err
 	}
@@ -50,6 +47,7 @@ func (n *Node) createHolder() (holder transport.Holder, err error) {
 }
 
 // handleRefusal returns the error with which the node stops, or nil if it continues.
+// No peer pins a gateway-only node, so that is refused only for a holder that answers.
 func (n *Node) handleRefusal(refusal transport.Refusal) error {
 	if !refusal.IsHolderAnswering {
 		if !n.isRollbackRequired(refusal.Sender) && n.Endpoint.SucceedHolder(refusal.Holder) {

@@ -17,7 +17,7 @@ const duplicateRetention = 5 * time.Minute
 
 var errSuperseded = errors.New("another process holds the node ID")
 
-// Holder identifies one process of a storage node.
+// Holder identifies one process of a node.
 type Holder struct {
 	// Process is random.
 	Process uint64 `cbor:"1,keyasint,omitempty"`
