@@ -21,7 +21,12 @@ func (f *fixture) enableSkipAbsent() {
 func TestSkipAbsentAfterEndsTheWait(t *testing.T) {
 	for name, isClean := range map[string]bool{"power loss": false, "planned shutdown": true} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, simcluster.Config{NodeCount: 6, ShardCount: 24}, func(t *testing.T, f *fixture) {
+			config := simcluster.Config{NodeCount: 6, ShardCount: 24}
+			if isClean {
+				// With witnesses, a shutdown causes no wait.
+				config.NodeCount = 3
+			}
+			runScenario(t, config, func(t *testing.T, f *fixture) {
 				f.enableSkipAbsent()
 				absent, first, second := f.getShardMachines()
 				f.putObjects(first, 48)
