@@ -22,6 +22,8 @@ type lineageRow struct {
 	// Records has the latest lineage ID of the replica on each other node.
 	Records map[cluster.NodeID]uint64 `cbor:"2,keyasint,omitempty"`
 	Token   token                     `cbor:"3,keyasint"`
+	// Sources has the voter from which each inherited record came. It needs cluster.Version5.
+	Sources map[cluster.NodeID]cluster.NodeID `cbor:"190,keyasint,omitempty"`
 }
 
 // getRecord returns the row's own ID for a node without a record, since that is neither zero nor a lineage of node.
@@ -29,7 +31,7 @@ func (r *lineageRow) getRecord(node cluster.NodeID) uint64 { return cmp.Or(r.Rec
 
 // makeSuccessor returns the row with which a full check begins.
 func (r *lineageRow) makeSuccessor() lineageRow {
-	return lineageRow{ID: drawLineageID(), Records: r.Records}
+	return lineageRow{ID: drawLineageID(), Records: r.Records, Sources: r.Sources}
 }
 
 func drawLineageID() uint64 { return rand.Uint64() | 1 }
@@ -66,9 +68,7 @@ func (g *Group) recordLineage(node cluster.NodeID, expected, lineage uint64) {
 		if row.Records[node] != 0 {
 			g.distrustTermViews(node)
 		}
-		records := map[cluster.NodeID]uint64{}
-		maps.Copy(records, row.Records)
-		records[node], row.Records = lineage, records
+		row.Records = cloneWithEntry(row.Records, node, lineage)
 		g.setLineage(row)
 	}
 }
@@ -84,7 +84,7 @@ func (g *Group) probeWithLineage(ctx context.Context, node cluster.NodeID, fence
 	for range 2 {
 		state := g.lineage.Load()
 		request := probeRequest{Group: g.id, FenceTerm: fenceTerm, Lineage: state.ID, ExpectedRecord: observedRecord}
-		if _, isHolder := state.Token.Holders[node]; isHolder {
+		if _, isHolder := state.Token.Holders[node]; isHolder || state.Token.HasMarker {
 			request.ExpectedRecord = state.Token.Lineage
 		}
 		if startupState := g.status.Load().State; startupState == StateQuarantined {
@@ -114,8 +114,9 @@ func (g *Group) registerWithMembers() {
 		return
 	}
 	membership, state := g.storage.membership, g.lineage.Load()
-	row := lineageRow{ID: state.ID, Records: maps.Clone(state.Records)}
+	row := lineageRow{ID: state.ID, Records: maps.Clone(state.Records), Sources: maps.Clone(state.Sources)}
 	maps.DeleteFunc(row.Records, func(node cluster.NodeID, _ uint64) bool { return membership.FindMember(node) == 0 })
+	maps.DeleteFunc(row.Sources, func(node, _ cluster.NodeID) bool { return row.Records[node] == 0 })
 	if len(row.Records) < len(state.Records) {
 		g.setLineage(row)
 	}
@@ -128,19 +129,63 @@ func (g *Group) registerWithMembers() {
 	for _, member := range membership.ListMembers() {
 		// A member that loses its record, by a restart or by an earlier membership, registers with this replica in turn.
 		if node := member.Node(); node != g.host.node && g.registrations[member] == 0 {
-			g.tasks.Go(func() { g.registerWithMember(ctx, member) })
+			g.tasks.Go(func() { g.registerWithMember(ctx, membership, member) })
 		}
 	}
 }
 
-func (g *Group) registerWithMember(ctx context.Context, member cluster.ReplicaID) {
+func (g *Group) registerWithMember(ctx context.Context, membership cluster.Membership, member cluster.ReplicaID) {
 	for interval := minProbeRetryInterval; ; interval = min(2*interval, maxProbeRetryInterval) {
 		answer, err := g.probeWithLineage(ctx, member.Node(), 0)
 		if err == nil && answer.Record != 0 && answer.RemovedGeneration == member.Generation()-1 {
 			g.post(func() { g.registrations[member] = answer.Record })
 		}
-		if err == nil || !async.Sleep(ctx, interval) {
+		if err == nil {
+			return
+		}
+		if g.inheritRecord(ctx, membership, member); !async.Sleep(ctx, interval) {
 			return
 		}
 	}
+}
+
+// inheritRecord takes the record of an absent voter that this one has never reached from another voter. That one must have
+// applied membership, so that a full check which it answers later also asks this voter.
+func (g *Group) inheritRecord(ctx context.Context, membership cluster.Membership, absent cluster.ReplicaID) {
+	node, state := absent.Node(), g.lineage.Load()
+	if state.Records[node] != 0 || membership.IsJoint() || !membership.IsVoter(absent) || !membership.IsVoter(g.replica) ||
+		!g.host.hasClusterVersion(cluster.Version5) {
+		return
+	}
+	for _, source := range membership.Voters {
+		if source == g.replica || source == absent {
+			continue
+		}
+		answer, err := g.host.probe(ctx, source.Node(), probeRequest{Group: g.id, AbsentNode: node})
+		if err != nil || answer.AbsentRecord == 0 || answer.Membership.Generation < membership.Generation {
+			continue
+		}
+		g.post(func() {
+			if row := g.lineage.Load().lineageRow; row.Records[node] == 0 && ctx.Err() == nil {
+				row.Records, row.Sources = cloneWithEntry(row.Records, node, answer.AbsentRecord), cloneWithEntry(row.Sources, node, source.Node())
+				g.setLineage(row)
+			}
+		})
+		return
+	}
+}
+
+// getOwnRecord returns the record of node, or zero if it is inherited or this replica is in its start-up check.
+func (g *Group) getOwnRecord(node cluster.NodeID) uint64 {
+	if state := g.lineage.Load(); g.check == nil && state.Sources[node] == 0 {
+		return state.Records[node]
+	}
+	return 0
+}
+
+func cloneWithEntry[Value any](entries map[cluster.NodeID]Value, node cluster.NodeID, value Value) map[cluster.NodeID]Value {
+	clone := map[cluster.NodeID]Value{}
+	maps.Copy(clone, entries)
+	clone[node] = value
+	return clone
 }

@@ -28,6 +28,8 @@ type probeRequest struct {
 	DivergedReplica cluster.ReplicaID `cbor:"6,keyasint,omitempty"`
 	// History, unless nil, is the sender's. It stops a replica whose own contradicts it.
 	History *appliedHistory `cbor:"7,keyasint,omitempty"`
+	// AbsentNode, unless zero, is a voter whose record the sender would inherit.
+	AbsentNode cluster.NodeID `cbor:"190,keyasint,omitempty" since:"5"`
 }
 
 // probeAnswer is a node's state in one group. Without a replica, its term, log and membership are zero.
@@ -57,6 +59,10 @@ type probeAnswer struct {
 	IsCopy bool `cbor:"160,keyasint,omitempty" since:"4"`
 	// Predecessor, unless zero, is the lineage that the replica ended at a shutdown, whose witnesses have admitted this start.
 	Predecessor uint64 `cbor:"190,keyasint,omitempty" since:"5"`
+	// AbsentRecord is the replica's own record of the request's AbsentNode, or zero.
+	AbsentRecord uint64 `cbor:"191,keyasint,omitempty" since:"5"`
+	// RecordSource, unless zero, is the voter from which the replica has inherited its record of the sender.
+	RecordSource cluster.NodeID `cbor:"192,keyasint,omitempty" since:"5"`
 }
 
 func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
@@ -127,7 +133,7 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
 			IsRolledBack: group.getState() >= StateCopied, IsFenced: isFenced, IsStopping: h.isStopping.Load(),
 			RemovedGeneration: group.replica.Generation() - 1, Placement: h.getPlacement(request.Group), Applied: group.storage.applied,
-			History: history, IsCopy: group.hasCopiedLog(),
+			History: history, IsCopy: group.hasCopiedLog(), AbsentRecord: group.getOwnRecord(request.AbsentNode), RecordSource: group.lineage.Load().Sources[from],
 		}
 	})
 	if err != nil || lineage == nil {

@@ -290,7 +290,7 @@ func (s *survey) isConfirmed() bool {
 	if token := s.lineage.Token; len(token.Tickets) > 0 {
 		return s.hasConfirmingQuorum(func(node cluster.NodeID) bool {
 			answer, lineage := s.answers[node], token.Holders[node]
-			return lineage != 0 && s.isConfirmedBy(node) && (token.HasMarker || answer.Lineage == lineage || answer.Predecessor == lineage)
+			return s.isConfirmedBy(node) && (token.HasMarker || lineage != 0 && (answer.Lineage == lineage || answer.Predecessor == lineage))
 		})
 	}
 	for holder, lineage := range s.lineage.Token.Holders {
@@ -304,12 +304,12 @@ func (s *survey) isConfirmed() bool {
 // hasConfirmingQuorum reports whether the nodes that isCounted accepts are a majority with the replica, and include every holder.
 // A majority of the token's tickets replaces the second condition.
 func (s *survey) hasConfirmingQuorum(isCounted func(cluster.NodeID) bool) bool {
-	for _, membership := range []cluster.Membership{s.localMembership, s.membership} {
+	for index, membership := range []cluster.Membership{s.localMembership, s.membership} {
 		if !slices.Contains(membership.OutgoingVoters, s.group.replica) {
 			membership.OutgoingVoters = nil
 		}
 		if !membership.HasQuorum(slices.DeleteFunc(membership.ListMembers(), func(member cluster.ReplicaID) bool {
-			return member != s.group.replica && !isCounted(member.Node())
+			return member != s.group.replica && !isCounted(member.Node()) && (index > 0 || !s.hasCountedHeir(member.Node(), isCounted))
 		})) {
 			return false
 		}
@@ -323,6 +323,15 @@ func (s *survey) hasConfirmingQuorum(isCounted func(cluster.NodeID) bool) bool {
 		}
 	}
 	return true
+}
+
+// hasCountedHeir reports whether isCounted accepts a voter of the newest membership that has inherited the record of source.
+// It stands for source in the replica's own membership.
+func (s *survey) hasCountedHeir(source cluster.NodeID, isCounted func(cluster.NodeID) bool) bool {
+	return slices.ContainsFunc(s.membership.Voters, func(voter cluster.ReplicaID) bool {
+		answer := s.answers[voter.Node()]
+		return answer != nil && answer.RecordSource == source && !s.localMembership.IsVoter(voter) && isCounted(voter.Node())
+	})
 }
 
 func (s *survey) isConfirmedBy(node cluster.NodeID) bool {

@@ -61,10 +61,7 @@ func TestSavedTicketIsRedeemedOnce(t *testing.T) {
 			return *answer
 		}
 		witness := c.nodes[0]
-		witness.host.PrepareStop()
-		require.NoError(t, c.Endpoints[0].Close())
-		require.NoError(t, witness.host.Close())
-		require.NoError(t, witness.store.Close())
+		require.NoError(t, c.stopNode(0))
 		image := c.captureImage(0)
 
 		witness.runtime = vfs.NewMem()

@@ -29,7 +29,7 @@ type token struct {
 	// Tickets needs cluster.Version5.
 	Tickets ticketSet `cbor:"190,keyasint,omitempty"`
 	// HasMarker means that the token has Tickets, and that every start of this disk since the stop has matched the marker.
-	// A holder then counts in any lineage, as it does for a marker alone.
+	// Any voter then counts in any lineage, as it does for a marker alone.
 	HasMarker bool `cbor:"191,keyasint,omitempty"`
 }
 
@@ -123,9 +123,9 @@ func (g *Group) makeTokenRow() (_ lineageRow, hasToken bool) {
 	switch {
 	case planned == nil:
 	case g.check == nil && planned.Lineage == state.ID:
-		return lineageRow{Records: state.Records, Token: *planned}, true
+		return lineageRow{Records: state.Records, Sources: state.Sources, Token: *planned}, true
 	case g.getState() == StateUnconfirmed && planned.Lineage == state.Token.Lineage:
-		return lineageRow{ID: state.ID, Records: state.Records, Token: *planned}, true
+		return lineageRow{ID: state.ID, Records: state.Records, Sources: state.Sources, Token: *planned}, true
 	}
 	return lineageRow{}, false
 }

@@ -82,6 +82,8 @@ func listStartupGuards() []guard {
 			nameScenario("TestRefusedCopyGetsNoNewTicketsFromACleanStop")},
 		{"I6", "a rolled-back witness loads no ticket", markerPath, "(isMatched || !isMarked) && !isRolledBack && !config.IsCopy", "true",
 			namePackageTest("multiraft", "TestSavedTicketIsRedeemedOnce")},
+		{"I6", "an heir confirms only the record that it has", surveyPath, "answer.Record == s.lineage.ID", "(answer.RecordSource != 0 || answer.Record == s.lineage.ID)",
+			namePackageTest("multiraft", "TestNewVoterInheritsTheRecordThatExposesAnOldMarker")},
 		{"I6", "no automatic skip after an unconfirmed start with a token", "internal/multiraft/skip.go", "lineage.Token.Lineage != 0 && lineage.ID != 0", "false",
 			nameScenario("TestSkipAbsentAfterRefusesARestoredTokenAtEachStart")},
 		{"I6", "no automatic skip after a later beacon", "internal/multiraft/skip.go", "case heard > own:", "case heard > own: return nil; case false:",
