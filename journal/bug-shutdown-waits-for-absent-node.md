@@ -35,6 +35,7 @@ It restores all nodes but one to the shutdown, in place. That is a rolled-back m
 So the rule had to be safe for every restore of a minority of each group, and to refuse as much beyond that as it can.
 
 - **A witness saves only the tickets of nodes that vote in one of its groups.** Otherwise a node and its witnesses, say one zone, could be restored while no group loses its majority.
+  So five nodes in three zones still wait after a reboot: four of them have only three co-voters among four witnesses. Leaving the fourth out fixed that, but made a restart wait for an absent zone, and was undone.
 - **Only a clean stop saves them.** A snapshot of a running witness has none, and neither a copy of its files nor a disk behind its marker loads any.
 - **A start redeems every ticket, also after its checks have ended.** Two voters that are restored together are then refused, unless the witnesses that were restored or missed their start are a majority.
 - **A voter counts through its tickets only if most of its witnesses have stopped too.** While they keep running, the earlier rule holds.

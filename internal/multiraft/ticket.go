@@ -229,23 +229,25 @@ func (h *Host) requestTickets() ticketSet {
 			issued[calledNodes[index]] = answer
 		}
 	}
-	return selectTickets(candidates, issued)
+	return selectTickets(candidates, issued, isCoVoter)
 }
 
-// selectTickets takes witnesses that have stopped only where the running ones are too few, and keeps those a majority if it can.
-func selectTickets(candidates []cluster.NodeID, issued map[cluster.NodeID]*issuedTicket) ticketSet {
-	tickets := ticketSet{}
-	addTickets := func(isStopping bool, maxCount int) {
+// selectTickets takes the running witnesses. It adds those that have stopped until the co-voters, which alone keep their
+// tickets in a reboot, are a majority without one of them. One running witness could never be a majority, so it then adds all.
+func selectTickets(candidates []cluster.NodeID, issued map[cluster.NodeID]*issuedTicket, isCoVoter map[cluster.NodeID]bool) ticketSet {
+	tickets, coVoterCount, runningCount := ticketSet{}, 0, 0
+	for _, isStopping := range []bool{false, true} {
 		for _, node := range candidates {
-			if ticket := issued[node]; ticket != nil && ticket.IsStopping == isStopping && len(tickets) < maxCount {
-				tickets[node] = ticket.Ticket
+			if len(tickets) == maxWitnessCount || isStopping && runningCount > 1 && coVoterCount-1 > len(tickets)/2 {
+				break
+			}
+			if ticket := issued[node]; ticket != nil && ticket.IsStopping == isStopping {
+				if tickets[node] = ticket.Ticket; isCoVoter[node] {
+					coVoterCount++
+				}
 			}
 		}
-	}
-	if addTickets(false, maxWitnessCount); len(tickets) > minWitnessCount/2 {
-		addTickets(true, minWitnessCount)
-	} else {
-		addTickets(true, maxWitnessCount)
+		runningCount = len(tickets)
 	}
 	if len(tickets) < minWitnessCount {
 		return nil

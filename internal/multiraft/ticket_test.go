@@ -115,7 +115,7 @@ func TestWitnessesAlternateBetweenZonesAndPreferRunningNodes(t *testing.T) {
 		for index, node := range candidates {
 			issued[node] = &issuedTicket{Ticket: 1, IsStopping: index >= runningCount}
 		}
-		tickets, zoneCounts := selectTickets(candidates, issued), map[string]int{}
+		tickets, zoneCounts := selectTickets(candidates, issued, isCoVoter), map[string]int{}
 		require.Len(t, tickets, expectedCount, "%d running nodes", runningCount)
 		for node := range tickets {
 			require.True(t, isCoVoter[node])

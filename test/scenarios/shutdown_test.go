@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -33,19 +34,20 @@ func rebootMachines(machines ...*machine) {
 
 func TestShutdownServesWithoutOneNode(t *testing.T) {
 	for _, test := range []struct {
-		name                   string
-		nodeCount, absentIndex int
-		stop                   func(...*machine)
+		name                              string
+		nodeCount, zoneCount, absentIndex int
+		stop                              func(...*machine)
 	}{
-		{"together", 4, 0, stopTogether},
-		{"together", 6, 0, stopTogether},
-		{"in turn", 6, 0, stopInTurn},
-		{"in turn", 6, 4, stopInTurn},
-		{"in turn", 12, 11, stopInTurn},
-		{"after its failure", 6, 0, func(machines ...*machine) { machines[0].Kill(); stopTogether(machines[1:]...) }},
+		{"together", 4, 4, 0, stopTogether},
+		{"together", 6, 3, 0, stopTogether},
+		{"in turn", 6, 6, 0, stopInTurn},
+		{"in turn", 6, 3, 4, stopInTurn},
+		{"in turn", 12, 3, 11, stopInTurn},
+		{"after its failure", 6, 6, 0, func(machines ...*machine) { machines[0].Kill(); stopTogether(machines[1:]...) }},
 	} {
-		t.Run(fmt.Sprintf("%s,nodes=%d,absent=%d", test.name, test.nodeCount, test.absentIndex), func(t *testing.T) {
-			runScenario(t, simcluster.Config{NodeCount: test.nodeCount, ShardCount: 4 * test.nodeCount}, func(t *testing.T, f *fixture) {
+		t.Run(fmt.Sprintf("%s,nodes=%d,zones=%d,absent=%d", test.name, test.nodeCount, test.zoneCount, test.absentIndex), func(t *testing.T) {
+			setZone := func(m *machine, config *node.Config) { config.Zone = fmt.Sprint("zone", m.Index%test.zoneCount) }
+			runScenario(t, simcluster.Config{NodeCount: test.nodeCount, ShardCount: 4 * test.nodeCount, ConfigureNode: setZone}, func(t *testing.T, f *fixture) {
 				machines := slices.Clone(f.ListMachines())
 				f.putObjects(machines[0], 48)
 				f.requireHealed()

@@ -23,8 +23,8 @@ func TestSkipAbsentAfterEndsTheWait(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config := simcluster.Config{NodeCount: 6, ShardCount: 24}
 			if isClean {
-				// With witnesses, a shutdown causes no wait.
-				config.NodeCount = 3
+				// Witnesses save their tickets only for nodes with which they share a group, and would otherwise end the wait.
+				config.ShardCount = 1
 			}
 			runScenario(t, config, func(t *testing.T, f *fixture) {
 				f.enableSkipAbsent()
