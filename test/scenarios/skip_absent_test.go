@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -31,13 +30,10 @@ func TestSkipAbsentAfterEndsTheWait(t *testing.T) {
 				absent, first, second := f.getShardMachines()
 				f.putObjects(first, 48)
 				f.requireHealed()
-				async.Map(f.ListMachines(), func(m *machine) struct{} {
-					if isClean {
-						m.Stop()
-					}
-					m.CutPower(0)
-					return struct{}{}
-				})
+				if isClean {
+					stopTogether(f.ListMachines()...)
+				}
+				rebootMachines(f.ListMachines()...)
 				f.startMachines(excludeMachines(f.ListMachines(), absent)...)
 				time.Sleep(skipTimeout - 5*time.Second)
 				require.Nil(t, f.FindLeader(onlyShard))
