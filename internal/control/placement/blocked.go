@@ -12,19 +12,22 @@ func (n *nodeLoad) canComplete(addedBytes int64) bool {
 	return n.usage != nil && !n.usage.IsMetadataFull && n.missingBytes+addedBytes <= n.usage.AvailableBytes
 }
 
-// isBlockingMove reports whether a lack of space may keep the replica of group on node incomplete.
+func (n *nodeLoad) hasCriticalMetadata() bool { return n.usage != nil && n.usage.IsMetadataCritical }
+
+// isBlockingMove reports whether failed links or a lack of space may keep the replica of group on node incomplete.
 func (p *planner) isBlockingMove(node *nodeLoad, group cluster.GroupID) bool {
-	return node.hasFullMetadata() || node.usage != nil && !node.canComplete(0) && p.getMissingBytes(node, group) > 0
+	return node.hasFullMetadata() || node.usage != nil && !node.canComplete(0) && p.getMissingBytes(node, group) > 0 ||
+		p.hasFailedLinks && p.isIsolated(node, subtract(p.m.GetPlacement(group).Nodes, []cluster.NodeID{node.ID}))
 }
 
-// replaceBlockingVoters gives each moving group another node for a voter that lacks space. A move frees the space of
+// replaceBlockingVoters gives each moving group another node for a voter that lacks space or is isolated. A move frees the space of
 // its outgoing replica only once every voter is complete, so moves that waited for space could wait for each other.
 // A voter that refuses log entries for lack of space leaves settled groups too, because it cannot apply later deletes.
 func (p *planner) replaceBlockingVoters() {
 	for group, placement := range p.m.IteratePlacements {
 		for _, id := range placement.Nodes {
 			node := p.nodes[id]
-			isEvacuated := node.usage != nil && node.usage.IsMetadataCritical && p.hasMoveSlot(node)
+			isEvacuated := node.hasCriticalMetadata() && p.hasMoveSlot(node)
 			if (!placement.IsSettled() || isEvacuated) && !p.movedGroups[group] && p.isBlockingMove(node, group) {
 				p.replaceBlockingVoter(group, node)
 			}
@@ -39,7 +42,7 @@ func (p *planner) replaceBlockingVoter(group cluster.GroupID, voter *nodeLoad) {
 		isRebuilding := slices.ContainsFunc(peers, func(id cluster.NodeID) bool {
 			return isRebuildTarget(placement, id) && p.getMissingBytes(p.nodes[id], group) > 0
 		})
-		isPaused := reason == cluster.MoveRevert && p.m.Settings.IsRebalancePaused && !voter.usage.IsMetadataCritical
+		isPaused := reason == cluster.MoveRevert && p.m.Settings.IsRebalancePaused && !voter.hasCriticalMetadata()
 		if isRebuilding || !p.areAllUp(peers) || isPaused {
 			return
 		}
@@ -56,12 +59,22 @@ func (p *planner) replaceBlockingVoter(group cluster.GroupID, voter *nodeLoad) {
 	if target == nil && reason == cluster.MoveRebuild {
 		target = p.chooseTarget(group, peers, filter(p.draining, hasSpace), reason)
 	}
-	if target == nil && voter.usage.IsMetadataCritical {
+	if target == nil && voter.hasCriticalMetadata() {
 		target = p.chooseTarget(group, peers, filter(p.eligible, func(node *nodeLoad) bool {
 			return node.canComplete(p.shardBytes[group]) && p.options.ReplicaLimits[node.ID].hasBackoffEnded
 		}), reason)
 	}
 	if target != nil {
 		p.addMove(group, keepSlots(placement.Nodes, append(peers, target.ID)), reason)
+	} else if !isRequired && p.isStalledTarget(voter, group) {
+		// The partial copy holds the space with which voter could finish another move, or its own replicas.
+		p.addMove(group, placement.SourceNodes, cluster.MoveRevert)
 	}
+}
+
+// isStalledTarget reports whether node has run out of space as the successor of a voter of group, whose sources are all up.
+func (p *planner) isStalledTarget(node *nodeLoad, group cluster.GroupID) bool {
+	placement := p.m.GetPlacement(group)
+	return len(placement.SourceNodes) == len(placement.Nodes) && !slices.Contains(placement.SourceNodes, node.ID) && p.areAllUp(placement.SourceNodes) &&
+		node.usage != nil && node.usage.Replicas[group].IsStalled && p.getMissingBytes(node, group) > node.usage.AvailableBytes
 }

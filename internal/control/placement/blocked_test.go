@@ -160,3 +160,24 @@ func TestReplicaLimitDelaysAnEvacuationToTheOnlyTargetByABackoff(t *testing.T) {
 		source, target, now = target, source, now.Add(backoff)
 	}
 }
+
+func TestMoveToAFullNodeIsRevertedOnceItHasStalled(t *testing.T) {
+	m := newTestMap(3, 3, 2)
+	target := addNode(m, m.Nodes[1].Zone)
+	setCapacities(m, func(cluster.NodeID) int64 { return 100 })
+	options := Options{Usages: makeUsages(m, 10), IsRebalanceDeferred: true}
+	// The source and the target are full, and only the target could hold one whole shard.
+	for id, storedBytes := range map[cluster.NodeID]int64{1: 8, target: 12} {
+		partial := ReplicaUsage{ByteCount: 10, MissingBytes: 10 - storedBytes/2}
+		options.Usages[id] = &Usage{StoredBytes: storedBytes, Replicas: map[cluster.GroupID]ReplicaUsage{0: partial, 1: partial}}
+	}
+	for index, shard := range m.Shards {
+		m.Shards[index] = shard.Retarget(keepSlots(shard.Nodes, []cluster.NodeID{2, 3, target}), cluster.MoveRebalance)
+	}
+	require.Empty(t, Plan(m, options))
+
+	options.Usages[target].Replicas[0] = ReplicaUsage{ByteCount: 10, MissingBytes: 4, IsStalled: true}
+	require.Len(t, applyPlan(m, options), 1)
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, 3}, m.Shards[0].Nodes)
+	require.Empty(t, Plan(m, options))
+}

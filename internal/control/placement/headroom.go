@@ -32,6 +32,25 @@ func (n *nodeLoad) getSpaceShortage(addedBytes int64) float64 {
 	return max(headroomRatio-n.getFreeRatio(addedBytes), 0)
 }
 
+// findTypicalUsage returns the report with the median free space among those of the eligible nodes, or nil if all or none have one.
+func (p *planner) findTypicalUsage() *Usage {
+	reporting := filter(p.eligible, func(node *nodeLoad) bool { return node.usage != nil })
+	if len(reporting) == 0 || len(reporting) == len(p.eligible) {
+		return nil
+	}
+	slices.SortStableFunc(reporting, func(a, b *nodeLoad) int { return cmp.Compare(a.usage.AvailableBytes, b.usage.AvailableBytes) })
+	return reporting[len(reporting)/2].usage
+}
+
+// estimateSpaceShortage is getSpaceShortage for a rebuild of group. A node without a report has typicalUsage, unless it was just wiped.
+func (p *planner) estimateSpaceShortage(node *nodeLoad, group cluster.GroupID) float64 {
+	if node.usage != nil || node.isSuccessor || p.typicalUsage == nil {
+		return node.getSpaceShortage(p.shardBytes[group])
+	}
+	typical := nodeLoad{usage: p.typicalUsage, missingBytes: int64(node.receiveWeight / p.getShardWeight(group) * float64(p.shardBytes[group]))}
+	return typical.getSpaceShortage(p.shardBytes[group])
+}
+
 // keepsHeadroom reports whether node, which has a report, would keep headroomRatio after group and the typical writes during its rebuild.
 func (p *planner) keepsHeadroom(node *nodeLoad, group cluster.GroupID) bool {
 	writeBytes := min(p.typicalWriteRatio*float64(p.shardBytes[group]), float64(node.usage.AvailableBytes))

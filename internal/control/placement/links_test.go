@@ -29,3 +29,27 @@ func TestOnlyAVoterWithTwoFailedLinksIsReplacedAndDoesNotReturn(t *testing.T) {
 		require.NotEmpty(t, subtract(voters, placement.Nodes))
 	}
 }
+
+func TestIsolatedVoterOfAMovingShardIsReplaced(t *testing.T) {
+	for _, isTargetIsolated := range []bool{true, false} {
+		m := newTestMap(6, 6, 1)
+		setState(m, m.Shards[0].Nodes[2], cluster.NodeLost)
+		applyPlan(m, Options{})
+		m.Control = m.Control.Settle()
+		setCapacities(m, func(cluster.NodeID) int64 { return 100 })
+		options, voters := Options{Usages: makeUsages(m, 10)}, slices.Clone(m.Shards[0].Nodes)
+		isolated := subtract(voters, m.Shards[0].SourceNodes)[0]
+		if !isTargetIsolated {
+			// A source stays until the target has the bodies.
+			options.Usages[isolated].Replicas[0], isolated = ReplicaUsage{ByteCount: 10}, voters[0]
+		}
+		for _, id := range subtract(voters, []cluster.NodeID{isolated}) {
+			options.Usages[id].UnreachableNodes = []cluster.NodeID{isolated}
+		}
+		delete(options.Usages, isolated)
+		applyPlan(m, options)
+		require.NotContains(t, m.Shards[0].Nodes, isolated)
+		require.Len(t, m.Shards[0].Nodes, ShardVoterCount)
+		require.Empty(t, Plan(m, options))
+	}
+}

@@ -77,6 +77,7 @@ type planner struct {
 	medianReceiveRate float64
 	// typicalWriteRatio is the median of receiverProgress.getWriteRatio.
 	typicalWriteRatio float64
+	typicalUsage      *Usage
 	shardBytes        map[cluster.GroupID]int64
 	// sharedCounts is the matrix of how many shards two nodes share. It is built on first use.
 	sharedCounts []uint16
@@ -136,7 +137,7 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 		p.addPlacement(group, placement)
 	}
 	p.assignWeights()
-	p.meanLoad = p.computeMeanLoad()
+	p.meanLoad, p.typicalUsage = p.computeMeanLoad(), p.findTypicalUsage()
 	p.markSuccessors()
 	p.assignRates()
 	p.assignSlownesses()

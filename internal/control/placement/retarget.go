@@ -76,7 +76,14 @@ func (p *planner) retargetRebuilds() {
 			if p.movedGroups[group] || p.getMissingBytes(node, group) == 0 || p.areSourcesLate(p.m.Shards[group]) {
 				continue
 			}
-			candidates := filter(reporting, func(candidate *nodeLoad) bool { return p.isBetterTarget(group, node, candidate) })
+			if !slices.ContainsFunc(reporting, func(candidate *nodeLoad) bool { return p.isBetterTarget(group, node, candidate, minRetargetSpeedup) }) {
+				continue
+			}
+			// An idle node has only the median rate, and still precedes a faster one that would rebuild two shards.
+			candidates := filter(reporting, func(candidate *nodeLoad) bool {
+				return p.isBetterTarget(group, node, candidate, minRetargetSpeedup) ||
+					candidate.receiveWeight == 0 && p.isBetterTarget(group, node, candidate, timelyStragglerFactor)
+			})
 			if target := p.replaceTarget(group, node, candidates); target != nil {
 				node.backlogBytes -= p.getMissingBytes(node, group)
 				target.backlogBytes += p.shardBytes[group]
@@ -103,9 +110,9 @@ func (p *planner) canTakeOver(group cluster.GroupID, candidate *nodeLoad) bool {
 }
 
 // isBetterTarget compares recent rates. It replaces only the first target, because the sources may be what is slow.
-func (p *planner) isBetterTarget(group cluster.GroupID, current, candidate *nodeLoad) bool {
+func (p *planner) isBetterTarget(group cluster.GroupID, current, candidate *nodeLoad, minSpeedup float64) bool {
 	seconds := float64(current.backlogBytes) / current.receiveRate
 	candidateSeconds := float64(candidate.backlogBytes+p.shardBytes[group]) / candidate.receiveRate
-	return minRetargetSpeedup*candidateSeconds < seconds && countTargetChanges(p.m.Shards[group]) == 0 &&
+	return minSpeedup*candidateSeconds < seconds && countTargetChanges(p.m.Shards[group]) == 0 &&
 		p.options.ReceiveRates[current.ID] > 0 && p.canTakeOver(group, candidate)
 }

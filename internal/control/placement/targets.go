@@ -39,7 +39,7 @@ type rebuildCost struct {
 
 func (p *planner) computeRebuildCost(node *nodeLoad, group cluster.GroupID) rebuildCost {
 	cost := rebuildCost{
-		spaceShortage: node.getSpaceShortage(p.shardBytes[group]), excessLoad: p.computeExcessLoad(node, group),
+		spaceShortage: p.estimateSpaceShortage(node, group), excessLoad: p.computeExcessLoad(node, group),
 		slownessClass: node.slownessClass, negatedRate: -node.receiveRate,
 	}
 	// Rates are noisy and change within minutes. So only one below half of the median counts, and none raises a node's share.
@@ -51,7 +51,8 @@ func (p *planner) computeRebuildCost(node *nodeLoad, group cluster.GroupID) rebu
 	cost.duration = slowdown * (node.receiveWeight + p.getShardWeight(group) + sendCost*node.sendWeight)
 	switch {
 	case node.isUnreachable && !node.isSuccessor:
-		cost.availability = availabilityUnreachable
+		// It ranks like a node that the shard would fill completely.
+		cost.availability, cost.spaceShortage = availabilityUnreachable, max(cost.spaceShortage, headroomRatio)
 	case node.receiveWeight > 0:
 		cost.availability = availabilityRebuilding
 	case node.isLate:

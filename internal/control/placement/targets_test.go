@@ -143,3 +143,56 @@ func TestLateNodesRebuildLessOfAZoneAndUnreachableOnesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesWithoutAReportDoNotOutrankNearlyFullOnes(t *testing.T) {
+	const silent, unreachable = 2, 3
+	// One more shard leaves each node 2% of its space.
+	s := newSpaceModel(newTestMap(90, 6, 720), 0.94)
+	successor := wipeNode(s.m, 1)
+	s.m.Nodes[successor].IsInMaintenance = true
+	options := Options{
+		Usages:    s.makeUsages(),
+		LateNodes: map[cluster.NodeID]bool{silent: true, unreachable: true}, Slownesses: map[cluster.NodeID]float64{unreachable: math.Inf(1)},
+	}
+	delete(options.Usages, silent)
+	for _, hasEarlierReport := range []bool{true, false} {
+		if options.Usages[unreachable] = (&Usage{AvailableBytes: modelUsableBytes}); !hasEarlierReport {
+			delete(options.Usages, unreachable)
+		}
+		receiveCounts := map[cluster.NodeID]int{}
+		for _, move := range PlanRepairs(s.m, options) {
+			if move.Group != cluster.ControlGroup {
+				receiveCounts[subtract(move.Nodes, s.m.Shards[move.Group].Nodes)[0]]++
+			}
+		}
+		require.Len(t, receiveCounts, 24)
+		require.Zero(t, receiveCounts[silent]+receiveCounts[unreachable])
+	}
+}
+
+func TestIdleNodeTakesOverBeforeAFastOneThatRebuildsAnotherShard(t *testing.T) {
+	const shardBytes = 1000
+	m := newTestMap(90, 6, 720)
+	wipeNode(m, 1)
+	applyPlan(m, Options{})
+	m.Control = m.Control.Settle()
+	setCapacities(m, func(cluster.NodeID) int64 { return 1000 * shardBytes })
+	options := Options{Usages: makeUsages(m, shardBytes), ReceiveRates: map[cluster.NodeID]float64{}}
+	receiveCounts, _ := countTransfers(m)
+	// The slowest target needs 30 s more, the fastest ones 7 s with a second shard, and an idle node 10 s.
+	for index, id := range slices.Sorted(maps.Keys(receiveCounts)) {
+		options.ReceiveRates[id] = []float64{100, 100, 200}[index%3]
+		missingBytes := int64(400)
+		if index == 0 {
+			options.ReceiveRates[id], missingBytes = 30, 900
+		}
+		for group, shard := range m.IterateShards {
+			if isRebuildTarget(shard, id) {
+				options.Usages[id].Replicas[group] = ReplicaUsage{ByteCount: shardBytes, MissingBytes: missingBytes}
+			}
+		}
+	}
+	require.Len(t, applyPlan(m, options), 1)
+	receiveCounts, _ = countTransfers(m)
+	require.Len(t, receiveCounts, 24)
+}
