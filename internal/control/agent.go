@@ -121,6 +121,8 @@ func (a *Agent) Start(services Services) {
 		}
 		if services.Host != nil {
 			a.goroutines.Go(a.distributor.installCommittedMaps)
+			a.leader.restoreOutages()
+			a.goroutines.Go(a.leader.runOutageSaves)
 			a.goroutines.Go(a.leader.runReconciler)
 			a.goroutines.Go(a.checkRemovedNodes)
 			a.bootstrapGroups()

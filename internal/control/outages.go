@@ -7,14 +7,27 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // maxOutagePeerCount bounds the nodes that a new control leader asks about outages.
 const maxOutagePeerCount = 16
+
+const (
+	// outageSaveInterval is how often a node saves the ages of the outages that have yet to make a node lost.
+	outageSaveInterval = 5 * time.Second
+	// startupAllowance is the time that a restored outage leaves its node at least, which may be starting along with this one.
+	startupAllowance = 10 * time.Second
+)
+
+func makeOutagesKey() []byte { return metastore.SpaceControl.MakeNamedKey("outages") }
 
 var outagesMethod = peer.Method[peer.Empty, []outageAge]{Name: "control.outages", Class: transport.ClassMetadata}
 
@@ -31,7 +44,7 @@ type outageAge struct {
 }
 
 // outageTracker times outages on the monotonic clock. Every storage node has one, so that the timeouts outlast a
-// control leader, but not a stop of the whole cluster.
+// control leader. The time during which the node does not run does not count.
 type outageTracker struct {
 	mutex      sync.Mutex
 	mapVersion uint64
@@ -82,6 +95,37 @@ func (t *outageTracker) listDownNodes(duration time.Duration) (nodes []cluster.N
 		}
 	}
 	return nodes
+}
+
+// restoreOutages continues the outages of the local map from the ages that an earlier process has saved.
+func (l *leader) restoreOutages() {
+	var ages []outageAge
+	if _, err := metastore.GetRow(l.config.Metadata, makeOutagesKey(), &ages); err != nil {
+		l.config.Logger.Warn("load the ages of the outages", "error", err)
+	}
+	m := l.GetMap()
+	for index := range ages {
+		ages[index].Age = min(ages[index].Age, m.Settings.ReplaceAfter-startupAllowance)
+	}
+	l.outages.observeMap(m)
+	l.outages.mergeAges(ages)
+}
+
+// runOutageSaves writes only while a node that is down can still become lost.
+func (l *leader) runOutageSaves() {
+	for async.WaitForTick(l.ctx, outageSaveInterval) {
+		m := l.GetMap()
+		ages := slices.DeleteFunc(l.outages.listAges(), func(known outageAge) bool {
+			node := m.Nodes[known.Outage.Node]
+			return node == nil || node.State == cluster.NodeLost || node.IsInMaintenance
+		})
+		if len(ages) == 0 {
+			continue
+		}
+		if err := l.config.Metadata.Set(makeOutagesKey(), codec.Marshal(ages), pebble.Sync); err != nil {
+			l.config.Logger.Warn("save the ages of the outages", "error", err)
+		}
+	}
 }
 
 func (l *leader) handleOutages(context.Context, cluster.NodeID, *peer.Empty) (*[]outageAge, error) {

@@ -10,8 +10,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
-func TestReplaceAfterOutlastsControlLeadersButNotAStopOfTheCluster(t *testing.T) {
-	for name, expected := range map[string]cluster.NodeState{"voters restart": cluster.NodeLost, "cluster stops": cluster.NodeActive} {
+func TestReplaceAfterCountsOnlyTheTimeInWhichANodeRuns(t *testing.T) {
+	for name, stopsCluster := range map[string]bool{"voters restart": false, "cluster stops": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, 5, func(t *testing.T, c *testCluster) {
 				restarted, others := c.splitByControlRole()
@@ -19,11 +19,14 @@ func TestReplaceAfterOutlastsControlLeadersButNotAStopOfTheCluster(t *testing.T)
 				replaceAfter := observer.GetMap().Settings.ReplaceAfter
 				stopped.stop()
 				time.Sleep(replaceAfter * 3 / 4)
-				if expected == cluster.NodeActive {
+				if stopsCluster {
 					restarted = append(slices.Clip(restarted), observer)
 				}
 				for _, node := range restarted {
 					node.stop()
+				}
+				if stopsCluster {
+					time.Sleep(2 * replaceAfter)
 				}
 				for _, node := range restarted {
 					c.start(node)
@@ -31,8 +34,6 @@ func TestReplaceAfterOutlastsControlLeadersButNotAStopOfTheCluster(t *testing.T)
 				time.Sleep(replaceAfter / 5)
 				require.Equal(t, cluster.NodeActive, observer.GetMap().Nodes[stopped.config.Node].State)
 				time.Sleep(replaceAfter / 5)
-				require.Equal(t, expected, observer.GetMap().Nodes[stopped.config.Node].State)
-				time.Sleep(replaceAfter)
 				require.Equal(t, cluster.NodeLost, observer.GetMap().Nodes[stopped.config.Node].State)
 			})
 		})
