@@ -77,6 +77,7 @@ func (h *Host) runTicker() {
 			h.config.Endpoint.ExamineNode(h.node)
 		}
 		h.writer.syncIfIdle(diskHangTimeout)
+		h.writer.sampleSlowness(func() bool { return h.config.Endpoint.IsSlow(h.node) })
 		h.queueDelays.update(&h.workers)
 		if h.writer.hasNewWrite.Swap(false) {
 			lastWriteTime = time.Now()

@@ -329,8 +329,10 @@ func (h *Host) getUptime() time.Duration { return time.Since(h.startTime) }
 // IsDiskStalled reports whether a log sync has been running for diskStallTimeout.
 func (h *Host) IsDiskStalled() bool { return h.writer.isStalled() }
 
-// IsDiskHung reports whether a log sync has been running for diskHangTimeout.
-func (h *Host) IsDiskHung() bool { return h.writer.getSyncAge() > diskHangTimeout }
+// IsDiskHung reports whether a log sync has been running for diskHangTimeout, or the syncs are persistently too slow for a replica.
+func (h *Host) IsDiskHung() bool {
+	return h.writer.getSyncAge() > diskHangTimeout || h.writer.isPersistentlySlow.Load()
+}
 
 // CountWonElections returns how often a replica has become a leader since Open.
 func (h *Host) CountWonElections() int64 { return h.wonElectionCount.Load() }

@@ -21,6 +21,10 @@ const (
 	diskStallTimeout = 5 * time.Second
 	// diskHangTimeout is how long one sync may take before the node counts as down. An idle log syncs this often.
 	diskHangTimeout = 30 * time.Second
+	// slowSyncDuration is that of a sync beyond which a replica under write load is never current within the timeout of a report.
+	slowSyncDuration = time.Second
+	// maxSlowSyncExcess is by how much the time with such syncs must exceed the time without them before the node counts as down.
+	maxSlowSyncExcess = time.Minute
 	// maxSyncSampleAge is the time without a sync after which measureSync starts one.
 	maxSyncSampleAge = 100 * time.Millisecond
 )
@@ -59,6 +63,9 @@ type logWriter struct {
 	isSampleDue atomic.Bool
 	// hasNewWrite is set by submit and cleared by runTicker.
 	hasNewWrite atomic.Bool
+	// slowSyncExcess belongs to runTicker. isPersistentlySlow is set when it reaches maxSlowSyncExcess, and cleared at zero.
+	slowSyncExcess     time.Duration
+	isPersistentlySlow atomic.Bool
 }
 
 func newLogWriter(host *Host, marker *marker) *logWriter {
@@ -177,6 +184,28 @@ func (w *logWriter) measureSync() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return max(syncAge, w.lastSyncDuration)
+}
+
+// sampleSlowness counts one heartbeatInterval. Only a node that isSlowerThanPeers becomes persistently slow, so a cause
+// that all nodes share marks none as down.
+func (w *logWriter) sampleSlowness(isSlowerThanPeers func() bool) {
+	syncAge := w.getSyncAge()
+	w.mutex.Lock()
+	isSlow := max(syncAge, w.lastSyncDuration) > slowSyncDuration
+	w.mutex.Unlock()
+	switch {
+	case syncAge > diskHangTimeout:
+		// One hang counts as down only until it ends.
+	case isSlow:
+		w.syncIfIdle(maxSyncSampleAge)
+		if w.slowSyncExcess = min(w.slowSyncExcess+heartbeatInterval, maxSlowSyncExcess); w.slowSyncExcess == maxSlowSyncExcess && isSlowerThanPeers() {
+			w.isPersistentlySlow.Store(true)
+		}
+	default:
+		if w.slowSyncExcess = max(w.slowSyncExcess-heartbeatInterval, 0); w.slowSyncExcess == 0 {
+			w.isPersistentlySlow.Store(false)
+		}
+	}
 }
 
 // syncIfIdle starts a sync if none has run for idleDuration.
