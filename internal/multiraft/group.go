@@ -120,6 +120,9 @@ type Group struct {
 	queuedSnapshots map[cluster.ReplicaID]bool
 	// sentSnapshots has the replicas that are receiving a snapshot or catching up after one.
 	sentSnapshots map[cluster.ReplicaID]sentSnapshot
+	// snapshotPageTime, unless nil, is when this replica last delivered a page. snapshotFailure may be nil too.
+	snapshotPageTime atomic.Pointer[time.Time]
+	snapshotFailure  atomic.Pointer[SnapshotFailure]
 	// memberPositions has the latest samples of OfferSnapshot.
 	memberPositions map[cluster.ReplicaID]memberPosition
 	// received has the rows of the snapshot message that is being stepped.

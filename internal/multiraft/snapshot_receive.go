@@ -108,6 +108,11 @@ func (h *Host) handleSnapshotPage(ctx context.Context, from cluster.NodeID, page
 	if err != nil {
 		return nil, nil, err
 	}
+	if incoming != nil && incoming.transferID == page.TransferID && page.Sequence < incoming.nextSequence {
+		// The answer to this page was lost with its connection.
+		group.incomingSnapshot <- incoming
+		return &peer.Empty{}, nil, nil
+	}
 	if incoming, err = group.selectTransfer(incoming, page, bodies[0].Len()); err != nil {
 		group.incomingSnapshot <- incoming
 		return nil, nil, err

@@ -33,6 +33,8 @@ const (
 	// snapshotRepeatDelay lets the acknowledgement of a delivered snapshot arrive. Until then Raft probes at the index
 	// that it asked for, and asks for another snapshot if the log has been truncated beyond that index.
 	snapshotRepeatDelay = 2 * time.Second
+	// maxSnapshotOutage is how long a transfer that has delivered a page waits for a new connection.
+	maxSnapshotOutage = 30 * time.Second
 	// The delay before a refused page is repeated doubles between these bounds, and has as much jitter again.
 	minRefusedPageDelay = 10 * time.Millisecond
 	maxRefusedPageDelay = 500 * time.Millisecond
@@ -128,12 +130,14 @@ func (g *Group) startSnapshotTransfer(target cluster.ReplicaID, isNeeded func(tr
 	g.tasks.Go(func() {
 		defer close(done)
 		status := raft.SnapshotFinish
-		if err := errors.Join(g.sendSnapshot(rows, page, digest), rows.Close()); err != nil {
+		err := errors.Join(g.sendSnapshot(rows, page, digest), rows.Close())
+		if err != nil {
 			g.logger.Debug("snapshot transfer failed", "target", target.String(), "error", err)
 			status = raft.SnapshotFailure
 		}
 		g.post(func() {
 			delete(g.sentSnapshots, target)
+			g.recordSnapshotResult(target, err)
 			g.raft.ReportSnapshot(uint64(target), status)
 			if status == raft.SnapshotFinish {
 				// Raft probes the target until its acknowledgement arrives.
@@ -187,18 +191,25 @@ func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage, digest *rowd
 	return nil
 }
 
-// sendSnapshotPage repeats a page that the receiver refused unhandled, because a failure restarts the transfer at page 0.
-// It releases body.
+// sendSnapshotPage repeats a page that the receiver refused unhandled or whose connection failed, because a failure
+// restarts the transfer at page 0. It releases body.
 func (g *Group) sendSnapshotPage(page snapshotPage, body *buffer.Buffer) error {
 	ctx, cancel := context.WithTimeout(g.ctx, snapshotPageTimeout)
 	defer cancel()
 	defer body.Release()
+	var disconnectTime time.Time
 	for delay := minRefusedPageDelay; ; delay = min(2*delay, maxRefusedPageDelay) {
 		_, _, err := snapshotMethod.CallWithBodies(ctx, g.host.config.Endpoint, page.To.Node(), &page, body)
 		if err == nil {
+			g.snapshotPageTime.Store(new(time.Now()))
 			return nil
 		}
-		if !errors.Is(err, transport.ErrOverloaded) || !async.Sleep(ctx, delay+rand.N(delay)) || !g.status.Load().IsLeader {
+		isRepeated := errors.Is(err, transport.ErrOverloaded)
+		if errors.Is(err, transport.ErrConnectionLost) || errors.Is(err, transport.ErrUnreachable) {
+			disconnectTime = cmp.Or(disconnectTime, time.Now())
+			isRepeated = page.Sequence > 0 && time.Since(disconnectTime) < maxSnapshotOutage && !errors.Is(err, transport.ErrReplaced)
+		}
+		if !isRepeated || !async.Sleep(ctx, delay+rand.N(delay)) || !g.status.Load().IsLeader {
 			return fmt.Errorf("send page %d: %w", page.Sequence, err)
 		}
 	}
