@@ -70,6 +70,13 @@ func (h *Host) hasNodeHeartbeats() bool {
 	return h.config.Endpoint.GetClusterVersion() >= cluster.Version5
 }
 
+// IgnoresHeartbeats reports whether node, a member of a group that this one leads, has left maxUnansweredCount heartbeats unanswered.
+func (h *Host) IgnoresHeartbeats(node cluster.NodeID) bool {
+	h.unanswered.mutex.Lock()
+	defer h.unanswered.mutex.Unlock()
+	return h.unanswered.counts[node] >= maxUnansweredCount
+}
+
 func (h *Host) runTicker() {
 	lastWriteTime := time.Now()
 	for hasSkipped := false; async.WaitForTick(h.ctx, heartbeatInterval); {

@@ -35,10 +35,14 @@ func (s *Service) selectByLinks(ctx context.Context, status *multiraft.Status, c
 		return candidates
 	}
 	var request linkRequest
+	// The transport does not suspect a node that accepts its connections and cannot dial back.
+	var silentNodes []cluster.NodeID
 	for _, member := range slices.Concat(status.Membership.Voters, status.Membership.Learners) {
-		request.Nodes = append(request.Nodes, member.Node())
+		if request.Nodes = append(request.Nodes, member.Node()); s.config.Host.IgnoresHeartbeats(member.Node()) {
+			silentNodes = append(silentNodes, member.Node())
+		}
 	}
-	failedNodes, isLasting := s.config.Control.GetLinks().FindFailed(ctx, request.Nodes, nil)
+	failedNodes, isLasting := s.config.Control.GetLinks().FindFailed(ctx, request.Nodes, silentNodes)
 	request.FailedNodes = failedNodes
 	voters := candidates
 	if isLasting {

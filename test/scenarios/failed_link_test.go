@@ -134,3 +134,22 @@ func TestWritesSurviveAFlappingLink(t *testing.T) {
 		require.ElementsMatch(t, []*machine{leader, separated, third}, f.listVoters(onlyShard))
 	})
 }
+
+// The leader's own connections work, and the follower's acknowledgements need one that the follower dials.
+func TestLeadershipAvoidsAFollowerThatCannotDialIt(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, separated, third := f.getShardMachines()
+		f.Network.BlockDials(separated.Name, leader.Name)
+		f.Network.ResetConnections(separated.Name)
+		time.Sleep(5 * time.Second)
+		f.putObjects(third, 3)
+		time.Sleep(time.Minute)
+		status := third.GetNode().Host.GetGroup(onlyShard).GetStatus()
+		require.True(t, status.IsLeader)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, status.Term, third.GetNode().Host.GetGroup(onlyShard).GetStatus().Term)
+		require.Len(t, f.listBodies(separated), len(f.listBodies(third)))
+		f.Network.Heal()
+		f.requireHealed()
+	})
+}

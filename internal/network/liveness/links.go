@@ -34,6 +34,8 @@ const (
 
 type linkProbe struct {
 	Padding []byte `cbor:"1,keyasint,omitempty"`
+	// SuspectsCaller is set in an answer if the node's own connections to the caller fail. Its Raft messages use those.
+	SuspectsCaller bool `cbor:"2,keyasint,omitempty"`
 }
 
 // linkProbeMethod uses ClassBody, so that a dropped packet does not stall the connection of Raft.
@@ -60,6 +62,9 @@ type linkCheck struct {
 	failureCount int
 	// failureTime is the start of the first of those.
 	failureTime time.Time
+	// suspicionCount is the number of consecutive answers with SuspectsCaller. They count as failures only from
+	// lastingFailureCount on, because a node that has just started is still suspected.
+	suspicionCount int
 }
 
 // NewLinks returns links of which none has failed. A Detector runs their probes.
@@ -68,7 +73,9 @@ func NewLinks(mapSource cluster.MapSource) *Links {
 }
 
 func (l *Links) setEndpoint(endpoint *peer.Endpoint) {
-	linkProbeMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *linkProbe) (*linkProbe, error) { return request, nil })
+	linkProbeMethod.Handle(endpoint, func(_ context.Context, from cluster.NodeID, request *linkProbe) (*linkProbe, error) {
+		return &linkProbe{Padding: request.Padding, SuspectsCaller: endpoint.IsSuspected(from)}, nil
+	})
 	l.endpoint.Store(endpoint)
 }
 
@@ -144,18 +151,21 @@ func (l *Links) probeLink(ctx context.Context, node cluster.NodeID) bool {
 	check := l.checks[node]
 	isDue := check == nil || time.Since(check.startTime) >= linkCheckInterval
 	if isDue {
-		previous := cmp.Or(check, &linkCheck{})
-		check = &linkCheck{startTime: time.Now(), ended: make(chan struct{}), failureCount: previous.failureCount, failureTime: previous.failureTime}
+		check = new(*cmp.Or(check, &linkCheck{}))
+		check.startTime, check.ended = time.Now(), make(chan struct{})
 		l.checks[node] = check
 	}
 	l.mutex.Unlock()
 	if isDue {
 		ctx, cancel := context.WithTimeout(ctx, linkProbeTimeout)
 		defer cancel()
-		_, err := linkProbeMethod.Call(ctx, l.endpoint.Load(), node, &linkProbe{Padding: make([]byte, linkProbeBytes)})
+		answer, err := linkProbeMethod.Call(ctx, l.endpoint.Load(), node, &linkProbe{Padding: make([]byte, linkProbeBytes)})
 		l.mutex.Lock()
+		if check.suspicionCount++; err != nil || !answer.SuspectsCaller {
+			check.suspicionCount = 0
+		}
 		// A timeout on a connection that is not silent means congestion, which says nothing about the link.
-		if errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrConnectionLost) {
+		if errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrConnectionLost) || check.suspicionCount >= lastingFailureCount {
 			if check.failureCount++; check.failureCount == 1 {
 				check.failureTime = check.startTime
 			}

@@ -40,6 +40,7 @@ type Network struct {
 	defaultConditions Conditions
 	conditions        map[string]Conditions
 	blockedLinks      map[link]int
+	blockedDials      map[link]bool
 	linkDelays        map[link]time.Duration
 	isolatedHosts     map[string]bool
 }
@@ -48,6 +49,7 @@ type Network struct {
 func NewNetwork(seed uint64) *Network {
 	n := &Network{
 		random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*Host{}, conditions: map[string]Conditions{},
+		blockedDials: map[link]bool{},
 		blockedLinks: map[link]int{}, linkDelays: map[link]time.Duration{}, isolatedHosts: map[string]bool{},
 	}
 	n.changed.L = &n.mutex
@@ -127,6 +129,7 @@ func (n *Network) Reconnect(hostName string) { n.update(func() { delete(n.isolat
 func (n *Network) Heal() {
 	n.update(func() {
 		clear(n.blockedLinks)
+		clear(n.blockedDials)
 		clear(n.isolatedHosts)
 	})
 }
@@ -238,7 +241,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 			return nil, fmt.Errorf("dial %s: %w", address, ctx.Err())
 		case h.isCrashed:
 			return nil, fmt.Errorf("dial %s: %w", address, syscall.ENETDOWN)
-		case n.isBlockedLocked(h.name, name) || n.isBlockedLocked(name, h.name) || target != nil && target.isSilent:
+		case n.blockedDials[link{h.name, name}] || n.isBlockedLocked(h.name, name) || n.isBlockedLocked(name, h.name) || target != nil && target.isSilent:
 			n.changed.Wait()
 		case target == nil || target.isCrashed || target.listeners[port] == nil:
 			return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
@@ -308,4 +311,9 @@ func waitUntil(condition *sync.Cond, wakeTimes ...time.Time) {
 		}
 	}
 	condition.Wait()
+}
+
+// BlockDials makes new connections from one host to another time out until Heal, as a firewall with connection tracking does.
+func (n *Network) BlockDials(from, to string) {
+	n.update(func() { n.blockedDials[link{from, to}] = true })
 }
