@@ -187,7 +187,8 @@ type waitHealedCommand struct {
 }
 
 func (*waitHealedCommand) Help() string {
-	return formatHelp("Exits with status 0 once every voter of every group answers, has the body of every write that preceded the command and agrees on the voters. "+
+	return formatHelp("Exits with status 0 once every voter of every group answers, agrees on the voters, and by its index has the body of every write that preceded the command. "+
+		"It prints how many copies of later writes are still missing. It reads no body, so it finds no corruption; `kavrel verify` does. "+
 		"Planned moves delay it only with --moves. It keeps trying while the asked node starts or joins.",
 		"kavrel wait-healed --timeout 30m", "kavrel wait-healed --moves --timeout 1d")
 }
@@ -217,6 +218,9 @@ func (c *waitHealedCommand) Run(ctx context.Context, t *terminal) error {
 			printSummary(t, summary, nil)
 		} else {
 			t.printLine("Healed after %.2f s.", time.Since(startTime).Seconds())
+			if count := summary.Repair.NewerMissingBodies; count > 0 {
+				t.printLine("Copies of later writes that are still missing: %s.", formatCount(count))
+			}
 		}
 	}); printErr != nil {
 		return printErr

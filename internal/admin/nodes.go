@@ -71,6 +71,8 @@ func (s *Server) GetDrainProgress(ctx context.Context, request *adminapi.NodeReq
 	}
 	if names := health.ListWithheldTargets(m, node); len(names) > 0 {
 		result.Reason = fmt.Sprintf("%d replicas are waiting, and these nodes take none until `kavrel node maintenance NAME off`: %s", progress.WaitingCount, strings.Join(names, ", "))
+	} else if cause := health.ExplainDrain(m, placement.Options{}, node); cause != "" {
+		result.Reason = fmt.Sprintf("%d replicas are waiting, because %s", progress.WaitingCount, cause)
 	}
 	if result.IsSafeToRemove {
 		o, err := s.observer.Observe(ctx, observer.ReportTimeout)

@@ -53,7 +53,7 @@ func (s *Service) followPlacements(ctx context.Context) {
 		clusterMap, mapChanged := s.config.Control.WatchMap()
 		if clusterMap != nil {
 			haveNodesChanged, unsettledCount := !maps.Equal(previous.Nodes, clusterMap.Nodes), int64(0)
-			for key, task := range s.reconcilers.Range {
+			for key, r := range s.reconcilers.Range {
 				group := key.(*multiraft.Group)
 				placement := clusterMap.GetPlacement(group.ID())
 				if placement == nil || placement.IsSettled() && !haveNodesChanged && placement == previous.GetPlacement(group.ID()) || !group.GetStatus().IsLeader {
@@ -63,7 +63,7 @@ func (s *Service) followPlacements(ctx context.Context) {
 					unsettledCount++
 				}
 				if haveNodesChanged || placement != previous.GetPlacement(group.ID()) {
-					task.(*multiraft.Task).Wake()
+					r.(*reconciler).task.Wake()
 				}
 			}
 			s.unsettledCount.Store(unsettledCount)
@@ -88,12 +88,13 @@ type reconciler struct {
 	preferredLeader cluster.NodeID
 	completeness    completenessCheck
 	slot            rebuildSlot
+	progress        moveProgress
 }
 
 func (s *Service) startReconciler(task *multiraft.Task) multiraft.Step {
-	s.reconcilers.Store(task.Group, task)
-	context.AfterFunc(task.Context, func() { s.reconcilers.Delete(task.Group) })
 	r := &reconciler{Service: s, task: task, leaderCheckTime: time.Now().Add(leaderCheckInterval)}
+	s.reconcilers.Store(task.Group, r)
+	context.AfterFunc(task.Context, func() { s.reconcilers.Delete(task.Group) })
 	return r.runStep
 }
 
@@ -145,10 +146,13 @@ func (r *reconciler) reconcileMembership(ctx context.Context, group *multiraft.G
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
+	r.progress.recordState(getMoveState(status, step.placement))
 	completeness.setGeneration(status.Membership.Generation)
 	step.areComplete = func(replicas ...cluster.ReplicaID) bool {
 		checkReplicas := func(replicas ...cluster.ReplicaID) bool {
-			return completeness.checkReports(s.fetchReports(ctx, group, replicas, completeness.requiredIndexes), replicas)
+			reports := s.fetchReports(ctx, group, replicas, completeness.requiredIndexes)
+			r.progress.recordReports(reports)
+			return completeness.checkReports(reports, replicas)
 		}
 		// The newest replica is usually the last to become complete.
 		newest := slices.MaxFunc(replicas, func(first, second cluster.ReplicaID) int { return cmp.Compare(first.Generation(), second.Generation()) })

@@ -94,6 +94,8 @@ type Report struct {
 	IsLogStalled bool `cbor:"72,keyasint,omitempty"`
 	// LacksRange means that the shard is a published child that a recovery has left without its rows. The replica is then not complete.
 	LacksRange bool `cbor:"245,keyasint,omitempty" since:"5"`
+	// Stall is zero unless the replica leads.
+	Stall Stall `cbor:"197,keyasint,omitzero" since:"5"`
 	// Undecided, unless nil, is an intent that this leader has failed to decide.
 	Undecided *intents.UndecidedWrite `cbor:"40,keyasint,omitzero"`
 }
@@ -210,6 +212,7 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, reque
 		report.Backlog = s.config.Repair.GetBacklog(group)
 	}
 	s.checkState(group, &report)
+	report.Stall = s.findStall(group)
 	report.IsStopping, report.IsLogStalled = s.isStopping.Load(), s.config.Host.IsDiskStalled()
 	status, state := group.GetStatus(), getShardState(group)
 	report.ID, report.Leader, report.Membership = status.ID, status.Leader, status.Membership

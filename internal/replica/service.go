@@ -56,7 +56,7 @@ type Service struct {
 	rows   rowCache
 
 	rebuildSlots *rebuildSlots
-	// reconcilers maps each running *multiraft.Group to the *multiraft.Task of its reconciler.
+	// reconcilers maps each running *multiraft.Group to its *reconciler.
 	reconcilers sync.Map
 	// unsettledCount is the number of unsettled groups that this node led at the latest map change.
 	unsettledCount atomic.Int64

@@ -99,6 +99,8 @@ type Summary struct {
 type RepairSummary struct {
 	MissingBodies int64 `json:"missing_bodies"`
 	MissingBytes  int64 `json:"missing_bytes"`
+	// NewerMissingBodies are not part of MissingBodies. Healed shards lack these copies of writes that followed the start of the command.
+	NewerMissingBodies int64 `json:"newer_missing_bodies,omitempty"`
 	// LostChunks counts committed chunks of which every member confirms that it has no good or unreadable copy.
 	LostChunks int64 `json:"lost_chunks"`
 	// IsLossUnknown means that LostChunks may be too low: no replica of some shard answers, or its majority is gone.

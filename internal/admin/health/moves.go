@@ -1,7 +1,6 @@
 package health
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -110,14 +109,4 @@ func ListWithheldTargets(m *cluster.Map, node *cluster.Node) (names []string) {
 	}
 	slices.SortFunc(names, CompareNodeNames)
 	return names
-}
-
-func (o *Observation) addDrainProblems(list *problemList) {
-	for _, id := range slices.Sorted(maps.Keys(o.Map.Nodes)) {
-		if names := ListWithheldTargets(o.Map, o.Map.Nodes[id]); len(names) > 0 {
-			list.add(adminapi.SeverityWarning, "drain_waits",
-				fmt.Sprintf("The drain of %s moves nothing, and these nodes take no replica during their maintenance: %s.", o.getName(id), summarizeNames(names)),
-				"If this lasts, run `kavrel node maintenance NAME off`, or add a node.")
-		}
-	}
 }

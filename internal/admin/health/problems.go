@@ -96,6 +96,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	o.addDrainProblems(list)
 	addSlowDisks(list, status.Nodes)
 	o.addRepairProblems(list, groups)
+	o.addStallProblems(list, groups)
 	o.addPlacementProblems(list, groups[1:])
 	o.addRedundancy(list, &status.Redundancy, groups[1:])
 	o.addZoneProblems(list, groups[1:])
@@ -193,7 +194,7 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 		list.add(adminapi.SeverityWarning, "node_down", fmt.Sprintf("%s does not answer: %s.", node.Name, summarizeCallError(node.Error)), action)
 	}
 	if node.IsMetadataDiskHung {
-		list.add(adminapi.SeverityWarning, "node_down", node.Name+" counts as down, because its metadata disk hangs.",
+		list.add(adminapi.SeverityWarning, "node_down", node.Name+" counts as down, because its metadata disk hangs or needs over a second for most syncs.",
 			"Repair the disk. Until then, its replicas are treated as those of an absent node.")
 	}
 	addMetadataSpaceProblem(list, node)
@@ -240,22 +241,18 @@ func (o *Observation) addRepairProblems(list *problemList, groups []*Group) {
 }
 
 func (o *Observation) addPlacementProblems(list *problemList, shards []*Group) {
-	var blocked, underReplicated []string
+	var blocked []*Group
+	var underReplicated []string
 	for _, shard := range shards {
-		isAbsent := func(id cluster.NodeID) bool {
-			node := o.Map.Nodes[id]
-			return node == nil || node.State == cluster.NodeGone || node.State == cluster.NodeLost
-		}
-		if slices.ContainsFunc(shard.Placement.Nodes, isAbsent) && shard.GetNewestReport().IsCurrent {
-			blocked = append(blocked, shard.ID.String())
+		if shard.findLostTarget() != 0 && shard.GetNewestReport().IsCurrent {
+			blocked = append(blocked, shard)
 		}
 		if len(shard.Placement.Nodes) < placement.ShardVoterCount {
 			underReplicated = append(underReplicated, shard.ID.String())
 		}
 	}
 	if len(blocked) > 0 {
-		list.add(adminapi.SeverityWarning, "no_replacement", fmt.Sprintf("No node is assigned yet to replace a lost voter of %s.", describeShards(blocked)),
-			"If this lasts, add a node in a zone that those shards do not use.")
+		o.addReplacementProblems(list, blocked)
 	}
 	if len(underReplicated) > 0 {
 		list.add(adminapi.SeverityWarning, "few_replicas", fmt.Sprintf("There are fewer than %d replicas of %s.", placement.ShardVoterCount, describeShards(underReplicated)),

@@ -94,7 +94,7 @@ func (g *Group) describeMissingCopy(isReplaceable, hasControlLeader bool) missin
 	case absent.DownUnixMilli == 0:
 		missing.nextStep = fmt.Sprintf("The rebuild starts once %s has been down for %s.", absent.Name, o.Map.Settings.ReplaceAfter)
 	default:
-		// A new control leader restarts the timeout.
+		// The timeout pauses while no storage node runs.
 		missing.rebuildUnixMilli = absent.DownUnixMilli + o.Map.Settings.ReplaceAfter.Milliseconds()
 		missing.nextStep = "The rebuild starts at " + o.formatTime(missing.rebuildUnixMilli) + " at the earliest."
 	}
@@ -117,6 +117,10 @@ func (o *Observation) findReplaceableGroups() map[cluster.GroupID]bool {
 	}
 	for _, move := range placement.PlanRepairs(&future, placement.Options{}) {
 		groups[move.Group] = move.Reason != cluster.MoveNone
+	}
+	// Draining nodes, and those of a zone that is mostly lost, become targets only with the reports.
+	for _, move := range placement.Plan(&future, o.getPlanOptions()) {
+		groups[move.Group] = groups[move.Group] || move.Reason == cluster.MoveRebuild
 	}
 	return groups
 }

@@ -107,8 +107,9 @@ func addGroup(status *adminapi.Status, group *Group) {
 	}
 	status.Repair.UnreadableChunks += group.countUnreadableChunks()
 	// The backlog of a healed group is the copies in flight of writes that began after the report did.
-	if row.Health != adminapi.HealthHealed {
-		bodyCount, byteCount := group.GetBacklog()
+	if bodyCount, byteCount := group.GetBacklog(); row.Health == adminapi.HealthHealed {
+		status.Repair.NewerMissingBodies += bodyCount
+	} else {
 		status.Repair.MissingBodies += bodyCount
 		status.Repair.MissingBytes += byteCount
 	}
