@@ -50,3 +50,26 @@ The first version failed 2 of 60 runs, in which the isolated voter led the contr
 The control leader now probes the nodes that it suspects in each round of reports, and the test passed 120 of 120 runs.
 
 **Tests.** `scenarios.TestShardWithTwoFailedLinksRegainsThreeCopies`, `placement.TestOnlyAVoterWithTwoFailedLinksIsReplacedAndDoesNotReturn`.
+
+## A follower that cannot dial its leader
+
+**Found by** a second check on six processes with 48 shards, `replace-after` 5 s, 30 PUT/s and packet filters, one run each. No PUT failed.
+
+| Dropped | Healed after |
+|---|---|
+| All packets between two nodes; those of one direction | 17 s; 17 s |
+| The same link between two control voters | 10 s |
+| Packets of over 1,500 bytes on one link, in one direction | the first check, at 8 s |
+| Those to one node; those from it | 44 s; 27 s |
+| The connections that one node dials to all others | 23 s |
+| **The connections that one node dials to one other** | **not in 118 s** |
+
+Each node sends its Raft messages on connections that it has dialed. In the last case the leader's probes and calls worked, so it counted no failed link, and got no acknowledgement.
+
+**Fix.** A leader also probes a member that leaves its heartbeats unanswered, and the answer says whether that node suspects the caller. Three such answers in a row count as a failure.
+One would not do, because a node that has just started is still suspected. **Test.** `scenarios.TestLeadershipAvoidsAFollowerThatCannotDialIt`.
+
+## An isolated voter of a moving shard
+
+**Found by** reading. Only settled shards replaced an isolated voter, and only while no rebuild ran. A rebuild whose target or source reached neither other voter never ended, so it blocked
+that replacement and every drain. Such a voter is now replaced within the move, like one without space. **Test.** `placement.TestIsolatedVoterOfAMovingShardIsReplaced`.

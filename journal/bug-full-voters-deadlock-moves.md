@@ -30,6 +30,9 @@ The first draft applied only to rebalances. At 64% it failed in 2 of 12 simulate
 In the remaining run the copies needed 90% of the two nodes' space. Two moves from one to the other had started before the second disk failed, and shared too little space.
 The planner returns a move only to a node that has space for all it lacks, so both waited.
 
+Now a move that is no drain or rebuild is reverted if its target has stalled without space and no other node can take it. The target then frees its partial copy, which lets it finish
+another move. The move starts again only if it fits. `TestMoveToAFullNodeIsRevertedOnceItHasStalled` has that state. Two drains or rebuilds that share too little space still wait for more.
+
 ## Tests
 
 `TestOutgoingVoterFreesItsSpaceAlthoughAnotherVoterIsFull` fails in every run without the fix, and `TestMovesEndAlthoughTwoNodesWithAFailedDiskAreFull` in some.

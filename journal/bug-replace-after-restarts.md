@@ -10,7 +10,11 @@
 up to 16 peers. The wall-clock time in the node's record was rejected: it depends on two clocks, and would make every node that was
 down before a long stop of the cluster lost at the first election.
 
-The timer still starts again if all asked nodes have restarted during the outage. The other reasons why healing can exceed ten minutes
-have no fix: the backlog cannot move faster than the repair rate or onto full disks, and the zone rule leaves no target for a lost zone of three.
+The timer still started again if all asked nodes had restarted during the outage, as in a rolling upgrade. So each storage node now saves the ages every 5 s, while a node
+that is down can still become lost, and continues from them. The time in which it does not run does not count, and a restored age leaves the absent node at least 10 s.
+That costs one sync per 5 s and node during an outage. A node that was down for four minutes before a stop of the cluster now has one more afterwards, instead of five.
 
-**Test.** `control.TestReplaceAfterOutlastsControlLeadersButNotAStopOfTheCluster`.
+The other reasons why healing can exceed ten minutes
+have no fix: the backlog cannot move faster than the repair rate or onto full disks, and the zone rule leaves [no target for a lost zone of three](bug-shards-wait-for-a-lost-zone.md).
+
+**Test.** `control.TestReplaceAfterCountsOnlyTheTimeInWhichANodeRuns`.

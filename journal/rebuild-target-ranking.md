@@ -43,3 +43,15 @@ Rejected: a mean of steal time over a longer period, which predicted no better; 
 
 **Tests.** `placement.TestNoNodeGetsASecondShardWhileAnotherHasNone`, `TestRebuildTakesTheFastestNodesThatAreNoSources`, `TestRebuildOfAZoneIsSpreadEvenlyWhateverRatesWereMeasured`,
 `TestLateNodesRebuildLessOfAZoneAndUnreachableOnesNothing`, `control.TestProbesAndStealRatiosRankTheNodes` and `scenarios.TestRebuildAvoidsMachinesWhoseHostsWithholdTheirTime`.
+
+## Two faults of the ranking
+
+**A node without a report counted as empty.** Space is the first criterion. So on nearly full volumes the nodes that had missed the 50 ms of the probes, which are the slowest, took all shards
+of their zones, even if they were unreachable. Such a node now has the median free space, unless it was just wiped. An unreachable one ranks like a node that the shard would fill completely:
+after every node on which it fits. Test: `placement.TestNodesWithoutAReportDoNotOutrankNearlyFullOnes`.
+
+**A fast receiver took over a second shard.** A slow target lost its shard to any node that would be four times faster. An idle node counts with the median rate, so at times only a fast
+receiver that was still busy passed. If any node passes, the idle ones that are 1.5 times faster now compete too, and come first. Test: `placement.TestIdleNodeTakesOverBeforeAFastOneThatRebuildsAnotherShard`.
+
+Either can explain the [receiver with two shards](where-the-time-goes.md#at-a418e1bb-the-final-code) at 15,000 PUT/s, and so can the intended preference for an emptied node over nearly full ones.
+Both were found by reading and shown on the planner alone; that run was not repeated.
