@@ -28,6 +28,8 @@ type itemDeletion struct {
 	results   []object.DeleteResult
 	// refusedCount is the number of items whose shard has refused its first command for good.
 	refusedCount atomic.Int32
+	// progressTime is nil until a shard has executed a part, and then the time of the latest.
+	progressTime atomic.Pointer[time.Time]
 }
 
 // deletePart is the next command of an itemDeletion for one target.
@@ -43,7 +45,7 @@ type deletePart struct {
 	call      *object.Call
 	// isProbe sends only the first item.
 	isProbe bool
-	// previous, unless nil, has sent this part to a target that a split has divided since. It may have been applied.
+	// previous, unless nil, has sent this part to a leader without space, or to a target that a split has divided since. It may have been applied.
 	previous *mutation
 }
 
@@ -82,9 +84,9 @@ func (d *itemDeletion) deleteInParts(ctx context.Context, part deletePart) error
 	for own := d.selectItems(part.pending, part.target.Contains); len(own) > 0; own = d.selectItems(part.pending, part.target.Contains) {
 		m := d.newMutation(part, own)
 		result, err := m.commit(ctx)
-		// The previous part has used the space, and a client's retries would end before compactions free enough for all parts.
-		for deadline := time.Now().Add(shardclient.RetryTimeout); part.doneCount > 0 && err == nil && !result.IsRepeated &&
-			result.Error.Is(object.ErrServiceUnavailable) && time.Now().Before(deadline) && async.Sleep(ctx, deletePartRetryInterval); {
+		for err == nil && !result.IsRepeated && result.Error.IsDeleteSpaceRefusal() && d.waitForSpace(ctx, len(own)) {
+			part.previous = m
+			m = d.newMutation(part, own)
 			result, err = m.commit(ctx)
 		}
 		if err = getResultError(result, err); errors.Is(err, object.ErrWrongShard) {
@@ -107,12 +109,24 @@ func (d *itemDeletion) deleteInParts(ctx context.Context, part deletePart) error
 				d.results[index] = deleted
 			}
 		}
+		d.progressTime.Store(new(time.Now()))
 		part.pending, part.doneCount, part.previous = covered[len(result.Deleted):], part.doneCount+len(result.Deleted), nil
 		part.call = part.call.ContinueAt(part.doneCount, result)
 		// The next part probably has a record too. One item finds it, and leaves the space to the parts that have none.
 		part.isProbe = result.IsFromOtherAttempt && !part.call.MayShareID()
 	}
 	return nil
+}
+
+// waitForSpace reports whether a refused part of itemCount items is to be repeated, which it is while any shard advances the request.
+// The earlier parts have used the space, and a retry without a record would pay for them again.
+func (d *itemDeletion) waitForSpace(ctx context.Context, itemCount int) bool {
+	// Other shards may be executing their first parts.
+	if itemCount == len(d.results) || !async.Sleep(ctx, deletePartRetryInterval) {
+		return false
+	}
+	progressTime := d.progressTime.Load()
+	return progressTime != nil && time.Since(*progressTime) < shardclient.RetryTimeout
 }
 
 // deleteInEachShard continues part, whose target a split has divided, on each side.
@@ -131,7 +145,9 @@ func (d *itemDeletion) deleteInEachShard(ctx context.Context, part deletePart) e
 
 func (d *itemDeletion) newMutation(part deletePart, own []int) *mutation {
 	command := *d.command
-	command.Call, command.Delete = part.call, &object.Delete{BypassesGovernance: d.command.Delete.BypassesGovernance, IsContinuation: part.doneCount > 0}
+	// The first part of a unique call stays one, because it has to find the record of another attempt.
+	isContinuation := part.doneCount > 0 || d.progressTime.Load() != nil && (part.call == nil || part.call.MayShareID())
+	command.Call, command.Delete = part.call, &object.Delete{BypassesGovernance: d.command.Delete.BypassesGovernance, IsContinuation: isContinuation}
 	for _, index := range own {
 		command.Delete.Items = append(command.Delete.Items, d.command.Delete.Items[index])
 	}

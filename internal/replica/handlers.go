@@ -180,8 +180,7 @@ func (s *Service) handlePropose(ctx context.Context, gateway cluster.NodeID, req
 		}
 		return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
 	case !s.admitDelete(status.Membership, request.Command):
-		refusal := object.ErrServiceUnavailable.WithMessage("A metadata volume has no space for more deletes until earlier ones are compacted or space is freed.")
-		return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: refusal}}, nil
+		return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: object.ErrNoSpaceForDeletes}}, nil
 	}
 	startTime := time.Now()
 	result, err := s.proposeAtShardTime(ctx, group, gateway, request)

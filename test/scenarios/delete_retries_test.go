@@ -4,7 +4,6 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/hex"
-	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/test/knownissues"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -61,10 +59,6 @@ func TestConcurrentDeletesWithInvocationIDsSucceedOnFullVolumes(t *testing.T) {
 	require.Zero(t, countStalledDeletes(t, true))
 }
 
-func TestKnownIssueConcurrentDeletesWithoutInvocationIDsStallOnFullVolumes(t *testing.T) {
-	var violation error
-	if stalledCount := countStalledDeletes(t, false); stalledCount > 0 {
-		violation = fmt.Errorf("%d DeleteObjects requests failed at every retry for two minutes", stalledCount)
-	}
-	knownissues.ExpectFailure(t, violation)
+func TestConcurrentDeletesWithoutInvocationIDsSucceedOnFullVolumes(t *testing.T) {
+	require.Zero(t, countStalledDeletes(t, false))
 }
