@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"syscall"
@@ -44,7 +45,13 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 	}
 	// The data directory holds users' objects and the secrets of their access keys.
 	syscall.Umask(0o077)
-	lock, err := lockDataDirectory(config.DataDirectory, fstabPath)
+	exitProcess := func(err error) {
+		config.Logger.Error("stopping, because the metadata disk failed", "error", err)
+		exit(1)
+	}
+	watchdog := &diskWatchdog{}
+	go watchdog.run(ctx, exitProcess)
+	lock, err := watchCall(watchdog, func() (io.Closer, error) { return lockDataDirectory(config.DataDirectory, fstabPath) })
 	if err != nil {
 		return err
 	}
@@ -55,27 +62,27 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 	if err != nil {
 		return err
 	}
-	exitProcess := func(err error) {
-		config.Logger.Error("stopping, because the metadata disk failed", "error", err)
-		exit(1)
-	}
-	return runIncarnations(ctx, config, Environment{
+	fileSystem := watchedFileSystem{vfs.Default, watchdog}
+	return runIncarnations(ctx, config, watchdog, Environment{
 		DrawRandom: rand.Uint64,
 		Network:    &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},
-		MetadataFileSystem: inodeAwareFileSystem{vfs.Default}, RuntimeFileSystem: vfs.Default, BodyFileSystem: mountGuard{disk.OS{}, mounts},
+		MetadataFileSystem: inodeAwareFileSystem{fileSystem}, RuntimeFileSystem: fileSystem, BodyFileSystem: mountGuard{disk.OS{}, mounts},
 		BootID: strings.TrimSpace(bootID), ReadBirthTime: readBirthTime, ReadProcessorTimes: readProcessorTimes,
 		OnFatalError: exitProcess, ExitProcess: exitProcess, stopProgress: stopProgress,
 	})
 }
 
 // runIncarnations restarts the node whenever the cluster has replaced it or its metadata is corrupt.
-func runIncarnations(ctx context.Context, config Config, environment Environment) error {
+func runIncarnations(ctx context.Context, config Config, watchdog *diskWatchdog, environment Environment) error {
 	for {
 		n, err := Start(config, environment)
 		if err != nil {
 			return err
 		}
 		config.Logger.Info("node started", "name", config.Name, "id", n.Endpoint.Node().String(), "peer", n.Endpoint.Address(), "s3", config.S3Address)
+		watchdog.isServing.Store(true)
+		// This runs before the other closers, because a restart waits for them.
+		n.deferClose(func() { watchdog.isServing.Store(false) })
 		if err = n.Serve(ctx); !IsRestartRequired(err) {
 			return err
 		}
