@@ -40,7 +40,7 @@ func (f *fixture) waitUnderWrites(m *machine, description string, timeout time.D
 }
 
 func TestRebuildTargetWhoseLogSyncsAreSlowIsReplaced(t *testing.T) {
-	for _, duration := range []time.Duration{3 * time.Second, 40 * time.Second} {
+	for _, duration := range []time.Duration{time.Second, 12 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {
 			runScenario(t, simcluster.Config{NodeCount: 5}, func(t *testing.T, f *fixture) {
 				leader, lost, _ := f.getShardMachines()
