@@ -485,6 +485,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A replica limit blocked the evacuation of a critical volume](bug-replica-limit-blocks-an-evacuation.md)
 - [`status` said UNAVAILABLE during a leadership transfer](bug-transfer-looks-unavailable.md)
 - [One failed link left shards with two copies](bug-failed-link-leaves-two-copies.md)
+- [Shards wait for a lost zone of three](bug-shards-wait-for-a-lost-zone.md)
+- [A start waited for its disk without a bound](bug-start-waits-without-a-bound.md)
 - [The latency variance of many sources holds a rebuild at its floor](bug-latency-variance-slows-a-rebuild.md)
 - [Pauses raised the repair rate without a bound](bug-pauses-raise-the-repair-rate.md)
 - [The usual latency tails of many sources slow a rebuild](bug-usual-tails-of-sources-add-up.md)
@@ -511,6 +513,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The console drew a backlog of zero across a time without data](bug-console-plots-across-gaps.md)
 - [`kavrel debug profile trace` hung](bug-execution-trace-hangs.md)
 - [`replication verify` never ended during continual deletions](bug-verify-never-ends-during-deletions.md)
+- [`status` did not name what had stalled](bug-stalls-are-not-named.md)
 - [`status` blamed space for unmounted disks](bug-status-blames-space-for-unmounted-disks.md)
 - [`status` said that uploads fit on volumes without inodes](bug-status-ignores-inodes.md)
 

@@ -35,6 +35,9 @@ from its answer. The client would get 400 although some keys were deleted. The f
 **An empty listing.** One script saw no keys in a bucket of 23,103 objects, and did not record the status. A listing fails if any shard does, so that was probably an error document.
 `TestListingOnFullVolumesIsCompleteOrFailsWhileShardsAreUnavailable` gets only complete pages and 503.
 
-**Still open.** Without invocation IDs, 13 of 25 requests succeeded in 131 s, and 10 of 23 in 136 s before the split. In `known_delete_retries_test.go`, six to eight of eight fail for two minutes, and none with IDs.
+**Requests without an ID.** Without invocation IDs, 13 of 25 requests succeeded in 131 s, and 10 of 23 in 136 s before the split. In the simulation, six to eight of eight failed for two minutes, and none with IDs.
+Only later parts waited for space. So one shard's refusal of its first part ended a request that the others had begun, and its retry paid for those again. Now every part waits
+while any shard has advanced the request in the last 10 s, and counts as a continuation. A refusal of a request for several shards therefore takes 0.5 s longer.
+`TestConcurrentDeletesWithoutInvocationIDsSucceedOnFullVolumes` has that case.
 
 **Tests.** `TestDeleteThatExceedsTheBudgetSucceedsAndItsRetryChangesNothing`, `TestConcurrentAttemptsOfASplitDeleteAddOneMarkerPerKey` and `process.TestDeleteOfManyLongKeysSucceedsOnSmallFullVolumes`.
