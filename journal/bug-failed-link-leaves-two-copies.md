@@ -67,7 +67,8 @@ The control leader now probes the nodes that it suspects in each round of report
 Each node sends its Raft messages on connections that it has dialed. In the last case the leader's probes and calls worked, so it counted no failed link, and got no acknowledgement.
 
 **Fix.** A leader also probes a member that leaves its heartbeats unanswered, and the answer says whether that node suspects the caller. Three such answers in a row count as a failure.
-One would not do, because a node that has just started is still suspected. The case then healed in 48 s, and in 47 s between two control voters.
+One would not do, because a node that has just started is still suspected. The first version failed 10 of 80 simulated runs: if that follower was the preferred leader, it
+answered each call and was chosen again and again, although no transfer to it could end. A voter beyond a failed link is no candidate now. The case heals in 28 s.
 
 **Test.** `scenarios.TestLeadershipAvoidsAFollowerThatCannotDialIt`.
 

@@ -38,6 +38,6 @@ from its answer. The client would get 400 although some keys were deleted. The f
 **Requests without an ID.** Without invocation IDs, 13 of 25 requests succeeded in 131 s, and 10 of 23 in 136 s before the split. In the simulation, six to eight of eight failed for two minutes, and none with IDs.
 Only later parts waited for space. So one shard's refusal of its first part ended a request that the others had begun, and its retry paid for those again. Now every part waits
 while any shard has advanced the request in the last 10 s, and counts as a continuation. A refusal of a request for several shards therefore takes 0.5 s longer.
-`TestConcurrentDeletesWithoutInvocationIDsSucceedOnFullVolumes` has that case.
+`TestConcurrentDeletesWithoutInvocationIDsSucceedOnFullVolumes` has that case. One run on real processes did not show the old fault: 26 requests ended in 13 s with the fix, and 30 in 20 s without it.
 
 **Tests.** `TestDeleteThatExceedsTheBudgetSucceedsAndItsRetryChangesNothing`, `TestConcurrentAttemptsOfASplitDeleteAddOneMarkerPerKey` and `process.TestDeleteOfManyLongKeysSucceedsOnSmallFullVolumes`.

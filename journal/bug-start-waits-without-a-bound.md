@@ -16,4 +16,4 @@ The kernel may still keep it in state D, but the log has the cause.
 
 **Cost.** Two atomic additions for each file operation of the metadata.
 
-**Test.** `node.TestOnlyAStartWhoseDiskHangsEndsTheProcess`.
+**Test.** `node.TestOnlyAStartWhoseDiskHangsEndsTheProcess`. A real process whose manifest was a FIFO exited after 130 s.

@@ -49,6 +49,10 @@ func (s *Service) selectByLinks(ctx context.Context, status *multiraft.Status, c
 		voters = slices.Concat(candidates, subtract(status.Membership.Voters, append([]cluster.ReplicaID{status.ID}, candidates...)))
 	}
 	return removeMatching(voters, func(voter cluster.ReplicaID) bool {
+		// A voter that cannot acknowledge entries may answer calls, but a transfer to it never ends.
+		if slices.Contains(failedNodes, voter.Node()) {
+			return true
+		}
 		ctx, cancel := context.WithTimeout(ctx, leaderCheckInterval)
 		defer cancel()
 		response, err := listFailedLinks.Call(ctx, s.config.Endpoint, voter.Node(), &request)

@@ -169,6 +169,7 @@ func (l *Links) probeLink(ctx context.Context, node cluster.NodeID) bool {
 			if check.failureCount++; check.failureCount == 1 {
 				check.failureTime = check.startTime
 			}
+			check.failureCount = max(check.failureCount, check.suspicionCount)
 		} else if ctx.Err() == nil {
 			check.failureCount = 0
 		}
