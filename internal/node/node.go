@@ -229,6 +229,7 @@ func (n *Node) openStorage() (err error) {
 		IsCompleteVoter: func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool {
 			return replica.IsCompleteVoter(ctx, n.Endpoint, node, shard)
 		},
+		InspectMethod: replica.VerifyChunks,
 	})
 	n.createFragmentHolder()
 	directories := config.BodyDirectories

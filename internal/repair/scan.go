@@ -60,7 +60,7 @@ func (w *worker) scan(isRequired bool, onPage func(inventory.ScannedPage)) (err 
 		if err = w.ctx.Err(); err == nil {
 			page, err = w.inventory.ScanPage(page.Last, isRequired)
 			onPage(page)
-			err = errors.Join(err, w.service.Deleter.DeleteOrphans(w.ctx, w.group, page.Unreferenced))
+			err = errors.Join(err, w.service.Deleter.DeleteOrphans(w.ctx, w.group, page.Unreferenced, !isRequired))
 		}
 		if !isRequired {
 			async.Sleep(w.ctx, min(scanIdleFactor*time.Since(start), maxScanPause))

@@ -57,8 +57,10 @@ type Config struct {
 	MemoryBytes int64
 	// IsCompleteVoter is that of deletion.Config.
 	IsCompleteVoter func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	// InspectMethod calls the Inspector of a node for its replica.
+	InspectMethod peer.Method[inspection.Request, inspection.Result]
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Service runs backfill and the reference scan for the replicas of one node.
@@ -107,9 +109,12 @@ func New(config Config) *Service {
 	s.store = &inventory.Store{Metadata: config.Metadata, GetTable: inventory.GetChunkTable, Maps: config.Maps, OnMissing: s.Wake, OnUnverified: s.announceUnverifiedBody}
 	s.Deleter = deletion.New(deletion.Config{
 		Node: config.Endpoint.Node(), Store: s.store, Maps: config.Maps, IsCompleteVoter: config.IsCompleteVoter,
+		Inspect: func(ctx context.Context, node cluster.NodeID, request *inspection.Request) (*inspection.Result, error) {
+			return config.InspectMethod.Call(ctx, config.Endpoint, node, request)
+		},
 		Logger: config.Logger, Registerer: config.Registerer,
 	})
-	s.Inspector = &inspection.Inspector{Store: s.store, Backfill: s}
+	s.Inspector = &inspection.Inspector{Store: s.store, Backfill: s, Pacer: s.Pacer}
 	s.scrubber = bodyscrub.New(bodyscrub.Config{
 		Store: s.store, Maps: config.Maps, HasClientLoad: s.HasClientLoad, Logger: config.Logger, Registerer: config.Registerer,
 	})

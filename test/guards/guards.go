@@ -143,7 +143,7 @@ func listMembershipGuards() []guard {
 			nameScenario("TestLostVoterRetiresUntilItsLastCopyIsFetched")},
 		{"I7", "bodies stay until their shard has settled elsewhere",
 			"internal/repair/deletion/decide.go", "shard.isSettledElsewhere() && shard.HasCompleteVoter", "shard.Replica == nil",
-			nameScenario("TestNodeThatLostItsMetadataKeepsTheLastCopy")},
+			namePackageTest("repair/deletion", "TestMovedShardIsDeletedOnlyWithAllEvidence")},
 	}
 }
 

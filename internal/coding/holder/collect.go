@@ -2,8 +2,11 @@ package holder
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/coding/fragments"
@@ -65,6 +68,10 @@ func (w *worker) deleteIfGarbage(ctx context.Context, ids []chunk.ID) (int, erro
 		bodies[index].ID, bodies[index].Fragment = id, buildEvidence(id.GetStripeID(), responses)
 	}
 	w.addSuccessors(ctx, request.IDs, bodies)
+	if w.rehashSuccessors(ctx, first.Stripes, bodies) {
+		// The map may have changed during the reads.
+		w.addSuccessors(ctx, request.IDs, bodies)
+	}
 	areDescendantsComplete := s.handOverFragments(ctx, w.shard, request.IDs)
 	s.custody.Lock()
 	defer s.custody.Unlock()
@@ -80,7 +87,7 @@ func buildEvidence(stripeID chunk.ID, responses []*fragments.StripesResponse) *d
 		if response == nil {
 			continue
 		}
-		index, isReferenced := slices.BinarySearchFunc(response.Stripes, stripeID, func(stripe *object.Stripe, id chunk.ID) int { return stripe.ID.Compare(id) })
+		index, isReferenced := slices.BinarySearchFunc(response.Stripes, stripeID, compareStripeID)
 		if isReferenced {
 			evidence.Code = response.Stripes[index].Code
 		}
@@ -115,6 +122,34 @@ func (w *worker) addSuccessors(ctx context.Context, stripeIDs []chunk.ID, bodies
 		}
 	}
 }
+
+// rehashSuccessors has each successor reread its fragment, and reports whether there was one. stripes ascend.
+func (w *worker) rehashSuccessors(ctx context.Context, stripes []*object.Stripe, bodies []deletion.Body) (hasSuccessor bool) {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(rehashReadCount)
+	for _, body := range bodies {
+		index, isReferenced := slices.BinarySearchFunc(stripes, body.ID.GetStripeID(), compareStripeID)
+		node := body.Fragment.Successor
+		if !isReferenced || node == 0 || node == w.service.config.Endpoint.Node() {
+			continue
+		}
+		hasSuccessor = true
+		checks.Go(func() error {
+			state := w.service.config.Client.CheckNewFragment(ctx, w.shard, node, stripes[index].GetReference(body.ID.GetSlot()))
+			if state == fragments.StateGood {
+				body.Fragment.RehashedHolder = node
+			} else if state == fragments.StateUnknown {
+				// Each further check could wait for its timeout.
+				return fmt.Errorf("node %s did not check fragment %s", node, body.ID)
+			}
+			return nil
+		})
+	}
+	_ = checks.Wait() // A fragment without a result is kept.
+	return hasSuccessor
+}
+
+func compareStripeID(stripe *object.Stripe, id chunk.ID) int { return stripe.ID.Compare(id) }
 
 func (w *worker) hasSlots(slots map[cluster.CodeID]int) bool {
 	return maps.Equal(slots, w.service.getSlots(w.service.config.Control.GetMap(), w.shard))

@@ -30,6 +30,9 @@ type Body struct {
 	inventory.ReferenceState
 	// IsReleased means that the local replica has applied and committed the removal of the reference.
 	IsReleased bool
+	// IsRehashed means that each shard on other nodes which may refer to the body has a complete voter that has just
+	// hashed its copy, or has no reference. Completeness alone counts a copy that has rotted unread.
+	IsRehashed bool
 	// Fragment is nil for a full copy. Of the other fields, only the ID applies to a fragment.
 	Fragment *Fragment
 }
@@ -76,6 +79,8 @@ func Decide(shard Shard, body Body) Verdict {
 		return Keep
 	case body.IsReleased && shard.canProveGarbage():
 		return DeleteReleased
+	case !body.IsRehashed && len(shard.listRemoteOwners(body.ID)) > 0:
+		return Keep
 	case body.IsOrphan() && shard.canProveOrphans():
 		return DeleteOrphan
 	case shard.isSettledElsewhere() && shard.HasCompleteVoter:
@@ -98,6 +103,19 @@ func (s Shard) mayBeNeededByDescendant(id chunk.ID) bool {
 	return s.MayBeInherited(id) && (!s.AreDescendantsComplete || slices.ContainsFunc(s.Map.ListDescendants(s.ID), func(descendant cluster.GroupID) bool {
 		return s.Map.Shards[descendant].IsOrphanDeletionSuspended
 	}))
+}
+
+// listRemoteOwners returns the shards without a replica on this node that may refer to the body with id.
+func (s Shard) listRemoteOwners(id chunk.ID) (owners []cluster.GroupID) {
+	if s.MayBeInherited(id) {
+		owners = slices.DeleteFunc(s.Map.ListDescendants(s.ID), func(descendant cluster.GroupID) bool {
+			return slices.Contains(s.Map.Shards[descendant].Nodes, s.Self)
+		})
+	}
+	if s.Replica == nil {
+		owners = append(owners, s.ID)
+	}
+	return owners
 }
 
 // getCollectablePlacement returns nil while the shard's unreferenced bodies are kept. A move copies none of them,

@@ -64,9 +64,10 @@ func TestMovedShardIsDeletedOnlyWithAllEvidence(t *testing.T) {
 		"no complete voter": func(s *Shard) { s.HasCompleteVoter = false },
 	} {
 		shard := newShard(4)
-		require.Equal(t, DeleteMoved, Decide(shard, Body{}))
+		require.Equal(t, DeleteMoved, Decide(shard, Body{IsRehashed: true}))
+		require.Equal(t, Keep, Decide(shard, Body{}))
 		removeEvidence(&shard)
-		require.Equal(t, Keep, Decide(shard, Body{}), name)
+		require.Equal(t, Keep, Decide(shard, Body{IsRehashed: true}), name)
 	}
 }
 
@@ -120,6 +121,10 @@ func TestInheritedBodyIsKeptUntilTheDescendantsAreComplete(t *testing.T) {
 	later.ID = chunk.NewID(8, 1, 0)
 	require.Equal(t, DeleteOrphan, Decide(shard, later))
 	shard.AreDescendantsComplete = true
+	require.Equal(t, DeleteOrphan, Decide(shard, orphan))
+	child.Nodes = []cluster.NodeID{2, 3, 4}
+	require.Equal(t, Keep, Decide(shard, orphan), "the child's copies are on other nodes")
+	orphan.IsRehashed = true
 	require.Equal(t, DeleteOrphan, Decide(shard, orphan))
 	child.IsOrphanDeletionSuspended = true
 	require.Equal(t, Keep, Decide(shard, orphan))

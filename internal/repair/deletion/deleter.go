@@ -10,12 +10,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/repair/background"
+	"github.com/kavrel/kavrel/internal/repair/inspection"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
@@ -25,6 +27,8 @@ const (
 	cleanupInterval = 20 * time.Second
 	// maxQuarantinedCount bounds the bad copies of each shard that one round examines.
 	maxQuarantinedCount = 1024
+	// maxMovedShardCount bounds the moved shards that are deleted at once. Each waits for the reads of another node.
+	maxMovedShardCount = 8
 )
 
 // Config configures New.
@@ -34,8 +38,10 @@ type Config struct {
 	Maps  cluster.MapSource
 	// IsCompleteVoter asks node whether it has a complete voter of the shard. No answer counts as false.
 	IsCompleteVoter func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	// Inspect runs inspection.Inspector.Inspect on the replica of node.
+	Inspect    func(ctx context.Context, node cluster.NodeID, request *inspection.Request) (*inspection.Result, error)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Deleter deletes the bodies of one node.
@@ -87,8 +93,9 @@ func (d *Deleter) QueueReleased(group *multiraft.Group, placementVersion uint64,
 	d.config.Store.Bodies.DeleteLater(chunkstore.GetShardSpace(shard.ID), ids...)
 }
 
-// DeleteOrphans takes states that were read from the rows of group.
-func (d *Deleter) DeleteOrphans(ctx context.Context, group *multiraft.Group, states []inventory.ReferenceState) error {
+// DeleteOrphans takes states that were read from the rows of group, in ascending order.
+// Unless canWait is set, it keeps the bodies that another node would have to hash first.
+func (d *Deleter) DeleteOrphans(ctx context.Context, group *multiraft.Group, states []inventory.ReferenceState, canWait bool) error {
 	if len(states) == 0 {
 		return nil
 	}
@@ -96,9 +103,16 @@ func (d *Deleter) DeleteOrphans(ctx context.Context, group *multiraft.Group, sta
 	for index, state := range states {
 		bodies[index].ReferenceState = state
 	}
-	shard := d.observeShard(ctx, group.ID(), group)
-	if slices.ContainsFunc(states, func(state inventory.ReferenceState) bool { return state.IsOrphan() && shard.MayBeInherited(state.ID) }) {
-		shard.AreDescendantsComplete = d.areDescendantsComplete(ctx, shard)
+	observeFamily := func() Shard {
+		shard := d.observeShard(ctx, group.ID(), group)
+		if slices.ContainsFunc(states, func(state inventory.ReferenceState) bool { return state.IsOrphan() && shard.MayBeInherited(state.ID) }) {
+			shard.AreDescendantsComplete = d.areDescendantsComplete(ctx, shard)
+		}
+		return shard
+	}
+	shard := observeFamily()
+	if canWait && d.rehashRemoteCopies(ctx, shard, bodies) {
+		shard = observeFamily()
 	}
 	count, err := d.deleteNow(ctx, shard, bodies)
 	d.orphans.Add(float64(count))
@@ -158,10 +172,12 @@ func (d *Deleter) Run(ctx context.Context, host *multiraft.Host) {
 		case <-time.After(cleanupInterval):
 		}
 		shards, err := d.listShardsWithRows()
+		var deletions errgroup.Group
+		deletions.SetLimit(maxMovedShardCount)
 		for _, id := range shards {
-			err = errors.Join(err, d.deleteMovedShard(ctx, host, id))
+			deletions.Go(func() error { return d.deleteMovedShard(ctx, host, id) })
 		}
-		background.LogError(ctx, d.config.Logger, "delete the bodies of a moved shard", errors.Join(err, d.deleteQuarantined(ctx, host)))
+		background.LogError(ctx, d.config.Logger, "delete the bodies of a moved shard", errors.Join(err, deletions.Wait(), d.deleteQuarantined(ctx, host)))
 	}
 }
 
@@ -184,34 +200,53 @@ func (d *Deleter) runIfMoved(ctx context.Context, host *multiraft.Host, id clust
 	}
 	shard := d.observeShard(ctx, id, nil)
 	shard.AreDescendantsComplete = shard.HasCompleteVoter && d.areDescendantsComplete(ctx, shard)
-	if Decide(shard, Body{}) != DeleteMoved {
+	if Decide(shard, Body{IsRehashed: true}) != DeleteMoved {
 		return nil
 	}
 	return host.RunWithoutReplica(id, func() error { return action(shard) })
+}
+
+// deleteIfMoved deletes the bodies that listIDs returns in ascending order, and reports whether there were any.
+// It calls listIDs as the action of runIfMoved.
+func (d *Deleter) deleteIfMoved(ctx context.Context, host *multiraft.Host, id cluster.GroupID, listIDs func() ([]chunk.ID, error)) (hasBodies bool, err error) {
+	var observed Shard
+	var bodies []Body
+	if err := d.runIfMoved(ctx, host, id, func(shard Shard) error {
+		ids, err := listIDs()
+		observed, bodies = shard, describeBodies(ids, Body{})
+		return err
+	}); err != nil || len(bodies) == 0 {
+		return false, err
+	}
+	// The shard may return to this node meanwhile.
+	d.rehashRemoteCopies(ctx, observed, bodies)
+	var startTime time.Time
+	err = d.runIfMoved(ctx, host, id, func(shard Shard) error {
+		startTime = time.Now()
+		_, err := d.deleteNow(ctx, shard, bodies)
+		return err
+	})
+	if !startTime.IsZero() {
+		background.YieldAfter(startTime)
+	}
+	return true, err
 }
 
 // deleteMovedShard deletes a page at a time, and stops if the shard returns to this node.
 func (d *Deleter) deleteMovedShard(ctx context.Context, host *multiraft.Host, id cluster.GroupID) (err error) {
 	bodies, after := d.config.Store.GetShard(id), chunk.ID{}
 	for hasMore := true; hasMore && err == nil; {
-		var startTime time.Time
-		hasMore = false
-		err = d.runIfMoved(ctx, host, id, func(shard Shard) error {
-			startTime = time.Now()
+		hasMore, err = d.deleteIfMoved(ctx, host, id, func() ([]chunk.ID, error) {
 			ids, err := bodies.ListStored(after)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			if hasMore = len(ids) > 0; !hasMore {
-				return bodies.DeleteRows()
+			if len(ids) == 0 {
+				return nil, bodies.DeleteRows()
 			}
 			after = ids[len(ids)-1]
-			_, err = d.deleteNow(ctx, shard, describeBodies(ids, Body{}))
-			return err
+			return ids, nil
 		})
-		if hasMore {
-			background.YieldAfter(startTime)
-		}
 	}
 	return err
 }
@@ -223,12 +258,10 @@ func (d *Deleter) deleteQuarantined(ctx context.Context, host *multiraft.Host) e
 	for space, ids := range chunks {
 		if group := host.GetGroup(space.GetShard()); group != nil {
 			states, readErr := store.GetShard(group.ID()).ReadReferenceStates(ids)
-			err = errors.Join(err, readErr, d.DeleteOrphans(ctx, group, states))
+			err = errors.Join(err, readErr, d.DeleteOrphans(ctx, group, states, true))
 		} else {
-			err = errors.Join(err, d.runIfMoved(ctx, host, space.GetShard(), func(shard Shard) error {
-				_, err := d.deleteNow(ctx, shard, describeBodies(ids, Body{}))
-				return err
-			}))
+			_, deleteErr := d.deleteIfMoved(ctx, host, space.GetShard(), func() ([]chunk.ID, error) { return ids, nil })
+			err = errors.Join(err, deleteErr)
 		}
 	}
 	return err

@@ -19,6 +19,8 @@ type Fragment struct {
 	// Successor, unless zero, has the fragment, and is the only holder of its slot in the map with SuccessorMapVersion.
 	Successor           cluster.NodeID
 	SuccessorMapVersion uint64
+	// RehashedHolder, unless zero, has just read its fragment from the disk, and found it intact.
+	RehashedHolder cluster.NodeID
 }
 
 // Vote is what one replica's rows say about a stripe.
@@ -53,7 +55,7 @@ func (f *Fragment) isMoved(shard Shard, slot int) bool {
 	if shard.Map == nil || f.Successor == 0 || f.Successor == shard.Self || f.SuccessorMapVersion < shard.Map.Version {
 		return false
 	}
-	return shard.Map.GetSlot(shard.ID, f.Code, slot) == cluster.HolderSlot{Holder: f.Successor}
+	return f.RehashedHolder == f.Successor && shard.Map.GetSlot(shard.ID, f.Code, slot) == cluster.HolderSlot{Holder: f.Successor}
 }
 
 // CanProveOrphans reports whether an unreferenced body of a closed epoch, in rows that were read from group before the call, is garbage.

@@ -50,15 +50,17 @@ func TestMovedFragmentNeedsASettledSuccessor(t *testing.T) {
 	}{
 		"confirmed":            {func(*Shard, *Body) {}, DeleteMoved},
 		"unconfirmed":          {func(_ *Shard, b *Body) { b.Fragment.Successor = 0 }, Keep},
+		"not rehashed":         {func(_ *Shard, b *Body) { b.Fragment.RehashedHolder = 0 }, Keep},
 		"successor's old map":  {func(_ *Shard, b *Body) { b.Fragment.SuccessorMapVersion-- }, Keep},
 		"other slot":           {func(_ *Shard, b *Body) { b.ID = chunk.ID{}.GetFragmentID(1) }, Keep},
 		"own slot":             {func(s *Shard, _ *Body) { s.Self = 4 }, Keep},
 		"slot is moving again": {func(s *Shard, _ *Body) { s.Map.Shards[0].HolderSets[0].Slots[0].Incoming = 9 }, Keep},
 		"shard has moved": {func(s *Shard, b *Body) {
 			s.Map.Nodes, s.HasCompleteVoter, b.Fragment.Successor = map[cluster.NodeID]*cluster.Node{9: {}}, true, 0
+			b.IsRehashed = true
 		}, Keep},
 	} {
-		shard, body := newFragmentShard(), Body{Fragment: &Fragment{Code: fragmentCode, Successor: 4, SuccessorMapVersion: 7}}
+		shard, body := newFragmentShard(), Body{Fragment: &Fragment{Code: fragmentCode, Successor: 4, SuccessorMapVersion: 7, RehashedHolder: 4}}
 		test.change(&shard, &body)
 		require.Equal(t, test.expected, Decide(shard, body), name)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
+	"github.com/kavrel/kavrel/internal/repair/pace"
+	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
 const (
@@ -22,6 +25,8 @@ const (
 	rehashReadCount = 4
 	// A batch shares its lookups and its open files.
 	rehashBatchBytes, minBatchedBodyBytes = 4 << 20, 32 << 10
+	// maxPacedDelay is the longest wait of a paced batch, which gives a page a floor of about 8 MiB/s.
+	maxPacedDelay = 2 * time.Second
 )
 
 // Request selects a page of one replica's references for Inspector.Inspect.
@@ -33,6 +38,13 @@ type Request struct {
 	Bucket cluster.BucketID `cbor:"3,keyasint,omitempty"`
 	// IsRehash rereads and rehashes each body. Otherwise only the missing set is listed, which reads only quarantined bodies.
 	IsRehash bool `cbor:"4,keyasint,omitempty"`
+	// IDs, unless empty, limits the page to those chunks, and makes their rehash paced background work. They ascend.
+	IDs []chunk.ID `cbor:"190,keyasint,omitempty" since:"5"`
+}
+
+func (r *Request) isExcluded(body inventory.Body) bool {
+	_, isListed := slices.BinarySearchFunc(r.IDs, body.ID, chunk.ID.Compare)
+	return r.Bucket != 0 && body.Bucket != r.Bucket || len(r.IDs) > 0 && !isListed
 }
 
 // Result is one page of Inspector.Inspect. Each damaged copy is already queued for repair.
@@ -59,6 +71,7 @@ type Backfill interface {
 type Inspector struct {
 	Store    *inventory.Store
 	Backfill Backfill
+	Pacer    *pace.Pacer
 }
 
 // Inspect examines one page of a replica's chunks.
@@ -74,10 +87,10 @@ func (n *Inspector) Inspect(ctx context.Context, request *Request) (*Result, err
 	if err != nil {
 		return nil, err
 	}
-	absent := slices.DeleteFunc(page.Bodies, func(body inventory.Body) bool { return request.Bucket != 0 && body.Bucket != request.Bucket })
+	absent := slices.DeleteFunc(page.Bodies, request.isExcluded)
 	result := &Result{ChunkCount: int64(len(absent)), ByteCount: inventory.SumSizes(absent), Last: page.Last, IsDone: page.IsDone}
 	if request.IsRehash {
-		if absent, result.Damaged, err = n.rehashBodies(ctx, bodies, absent); err != nil {
+		if absent, result.Damaged, err = n.rehashBodies(ctx, bodies, absent, len(request.IDs) > 0); err != nil {
 			return nil, err
 		}
 	}
@@ -123,7 +136,7 @@ func (n *Inspector) listNewReferences(bodies inventory.Inventory, absent []inven
 }
 
 // rehashBodies reads each of expected from the device and compares it with its reference.
-func (n *Inspector) rehashBodies(ctx context.Context, bodies inventory.Inventory, expected []inventory.Body) (absent []inventory.Body, damaged []inventory.Damage, err error) {
+func (n *Inspector) rehashBodies(ctx context.Context, bodies inventory.Inventory, expected []inventory.Body, isPaced bool) (absent []inventory.Body, damaged []inventory.Damage, err error) {
 	if _, err := bodies.InheritBodies(inventory.ListIDs(expected)); err != nil {
 		return nil, nil, err
 	}
@@ -133,16 +146,24 @@ func (n *Inspector) rehashBodies(ctx context.Context, bodies inventory.Inventory
 	for start := 0; start < len(expected); {
 		first, references := start, takeBatch(expected[start:])
 		start += len(references)
-		reads.Go(func() error {
+		rehashBatch := func() error {
 			for index, isIntact := range n.Store.Bodies.FindIntact(ctx, bodies.Space, references) {
 				if !isIntact {
 					outcomes[first+index] = n.rehashBody(ctx, bodies, references[index])
 				}
 			}
 			return nil
-		})
+		}
+		if isPaced {
+			work := pace.Work{Class: chunkstore.ClassMove, ByteCount: inventory.SumSizes(expected[first:start]), BodyCount: int64(len(references)), MaxDelay: maxPacedDelay}
+			reads.Go(func() error { return n.Pacer.Run(ctx, work, rehashBatch) })
+		} else {
+			reads.Go(rehashBatch)
+		}
 	}
-	_ = reads.Wait()
+	if err := reads.Wait(); err != nil {
+		return nil, nil, err
+	}
 	for index, outcome := range outcomes {
 		switch {
 		case errors.Is(outcome, chunk.ErrMissing):

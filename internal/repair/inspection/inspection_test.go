@@ -25,7 +25,7 @@ func (*fakeBackfill) GetSettledIndex(cluster.GroupID) (uint64, bool) { return 10
 func runWithInspector(t *testing.T, test func(*testing.T, *inventorytest.Fixture, *Inspector, *fakeBackfill)) {
 	synctest.Test(t, func(t *testing.T) {
 		f, backfill := inventorytest.New(t, "/a"), &fakeBackfill{}
-		test(t, f, &Inspector{f.Store, backfill}, backfill)
+		test(t, f, &Inspector{Store: f.Store, Backfill: backfill}, backfill)
 	})
 }
 
