@@ -186,7 +186,11 @@ func (s *Server) Export(ctx context.Context, _ *adminapi.Empty) (*adminapi.Backu
 	if err != nil {
 		return nil, err
 	}
-	return makeBackup(m, isCurrent), nil
+	if isCurrent {
+		// A leader with a mismatch confirms only the nodes and the placements.
+		_, err = s.config.Control.SyncMap(ctx)
+	}
+	return makeBackup(m, isCurrent && err == nil), nil
 }
 
 // ExportDiscarded returns the last map of another history that a recovery has replaced on this node.

@@ -50,7 +50,7 @@ type Client struct {
 }
 
 // SyncMap returns a map that includes every change committed before the call, or ErrUnavailable.
-// Concurrent callers share one request.
+// Concurrent callers share one request. A leader whose state has a mismatch does not answer it.
 func (c *Client) SyncMap(ctx context.Context) (*cluster.Map, error) {
 	// The caller may first have to wait for a read that began earlier.
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -80,7 +80,7 @@ func (c *Client) runSyncs() {
 		if results == nil {
 			return
 		}
-		err := c.callLeader(c.ctx, leaderRequest{})
+		err := c.callLeader(c.ctx, leaderRequest{ReadsRecords: true})
 		for _, result := range results {
 			result <- err
 		}

@@ -135,7 +135,7 @@ func (c *Client) runForkReports() {
 				c.callLeaderOfBranch(c.ctx, c.fetchBranch(c.ctx, address).Map)
 			}
 			forked := c.forkedMap.Load()
-			if _, err := c.SyncMap(c.ctx); err == nil {
+			if _, err := c.SyncMembership(c.ctx); err == nil {
 				c.forkedMap.CompareAndSwap(forked, nil)
 			} else if c.CheckMap() != nil && async.Sleep(c.ctx, maxRetryDelay) {
 				async.TrySend(c.forkSources, "")

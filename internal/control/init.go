@@ -71,7 +71,7 @@ func (b *Bootstrap) InitCluster(ctx context.Context, options InitOptions) (*clus
 		return nil, newRefusal(ErrAlreadyInitialized, "completed an earlier init with %d shards and chunk size %d", len(first.Shards), first.ChunkSize)
 	}
 	err = retryUnlessRefused(ctx, func() (err error) {
-		first, err = b.client.SyncMap(ctx)
+		first, err = b.client.SyncMembership(ctx)
 		return err
 	})
 	return first, err

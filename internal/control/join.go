@@ -206,7 +206,7 @@ func (b *Bootstrap) isRegistered(m *cluster.Map) bool {
 // persisted one may be older than the node's last registration.
 func (b *Bootstrap) updateRegistration() {
 	for async.Sleep(b.ctx, offerRetryDelay) {
-		m, err := b.client.SyncMap(b.ctx)
+		m, err := b.client.SyncMembership(b.ctx)
 		if err == nil && !b.isRegistered(m) {
 			err = b.client.execute(b.ctx, &command{Register: &registration{Node: b.self, HasJoined: true}})
 		}

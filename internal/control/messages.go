@@ -23,7 +23,7 @@ var (
 func (a *Agent) registerHandlers() {
 	endpoint := a.services.Endpoint
 	endpoint.AllowAcrossRecoveries(leaderMethod.Name, fetchMethod.Name)
-	leaderMethod.Handle(endpoint, a.leader.handleLeaderRequest)
+	leaderMethod.Handle(endpoint, a.leader.handleUnlessMismatched)
 	outagesMethod.Handle(endpoint, a.leader.handleOutages)
 	fetchMethod.Handle(endpoint, a.distributor.handleFetch)
 	confirmMethod.Handle(endpoint, a.handleConfirm)
@@ -55,6 +55,8 @@ type leaderRequest struct {
 	RecoveryID cluster.RecoveryID `cbor:"151,keyasint,omitempty"`
 	// Caller, unless zero, replaces the sender of the request, which may be a relay.
 	Caller cluster.NodeID `cbor:"13,keyasint,omitempty"`
+	// ReadsRecords means that the caller of a read uses buckets, keys, webhooks or remotes.
+	ReadsRecords bool `cbor:"140,keyasint,omitempty" since:"5"`
 }
 
 func (r *leaderRequest) getPosition() cluster.MapPosition {

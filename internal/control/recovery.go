@@ -71,7 +71,7 @@ func NewRecoveryID() cluster.RecoveryID { return cluster.RecoveryID(rand.Uint64N
 
 // RecordRecovery removes lostNodes for a recovery of shards alone, and returns its ID. That is zero at cluster.Version3.
 func (c *Client) RecordRecovery(ctx context.Context, lostNodes, answeringNodes []cluster.NodeID) (cluster.RecoveryID, error) {
-	m, err := c.SyncMap(ctx)
+	m, err := c.SyncMembership(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -157,7 +157,7 @@ func (c *Client) RecoverControlGroup(ctx context.Context, recovery Recovery) err
 	if err := c.installFromControlGroup(ctx, state.first.makeFullDelta()); err != nil {
 		return err
 	}
-	if _, err := c.SyncMap(ctx); err != nil {
+	if _, err := c.SyncMembership(ctx); err != nil {
 		return err
 	}
 	c.distributeRecovery(ctx, recovery.AnsweringNodes)

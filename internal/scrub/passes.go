@@ -125,7 +125,7 @@ func (s *Service) runDegradedComparisons(ctx context.Context) {
 	comparedIndexes := map[*multiraft.Group]*uint64{}
 	for async.Sleep(ctx, degradedInterval) {
 		m := s.config.Maps.GetMap()
-		if m == nil || m.Settings.ScrubBytesPerSecond == 0 || s.config.Endpoint.GetClusterVersion() < cluster.Version4 {
+		if m == nil || s.config.Endpoint.GetClusterVersion() < cluster.Version4 {
 			continue
 		}
 		isDown := func(voter cluster.ReplicaID) bool {

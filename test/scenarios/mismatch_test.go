@@ -266,6 +266,7 @@ func (f *fixture) loseBothIntactVoters(delay time.Duration) (wrong, intact *mach
 
 func TestLastTwoVotersAreComparedBeforeOneOfThemFails(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 5, RetainedEntryCount: 16}, func(t *testing.T, f *fixture) {
+		requireAdminCall(t, f.GetMachine(0), adminapi.UpdateSettings, adminapi.Settings{ScrubBytesPerSecond: new(int64(0))})
 		wrong, intact := f.loseBothIntactVoters(30 * time.Second)
 		f.requireUnavailable(formatKey(0), wrong)
 		f.startMachines(intact)

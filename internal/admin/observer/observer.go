@@ -116,7 +116,7 @@ func (s *Observer) GetNewestMap(ctx context.Context) (m *cluster.Map, isCurrent 
 	}
 	ctx, cancel := context.WithTimeout(ctx, ReportTimeout)
 	defer cancel()
-	if m, err := s.Control.SyncMap(ctx); err == nil {
+	if m, err := s.Control.SyncMembership(ctx); err == nil {
 		return m, true, nil
 	}
 	return s.Control.GetMap(), false, nil

@@ -178,7 +178,7 @@ func (s *Service) recordRecovery(ctx context.Context, p *proposal) (cluster.Reco
 	}
 	_, err := recoverControlMethod.Call(ctx, s.config.Endpoint, voter.Node(), request)
 	if err == nil {
-		_, err = s.config.Control.SyncMap(ctx)
+		_, err = s.config.Control.SyncMembership(ctx)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("recover the control group on %s: %w", health.GetNodeName(p.observation.Map, voter.Node()), err)
