@@ -41,10 +41,11 @@ type appliedHistory struct {
 	// replica's that the termHistory lacks, or zero.
 	PendingRecords []entryRecord `cbor:"9,keyasint,omitempty"`
 	MissingRecord  entryRecord   `cbor:"10,keyasint,omitzero"`
-	// Epochs and, in an answer, BaseTerm and Records are those of the termHistory.
-	Epochs   epochHistory  `cbor:"160,keyasint,omitempty" since:"4"`
-	BaseTerm uint64        `cbor:"161,keyasint,omitempty" since:"4"`
-	Records  []entryRecord `cbor:"162,keyasint,omitempty" since:"4"`
+	// Epochs and, in an answer, BaseTerm, Records and BaseIndex are those of the termHistory.
+	Epochs    epochHistory  `cbor:"160,keyasint,omitempty" since:"4"`
+	BaseTerm  uint64        `cbor:"161,keyasint,omitempty" since:"4"`
+	Records   []entryRecord `cbor:"162,keyasint,omitempty" since:"4"`
+	BaseIndex uint64        `cbor:"163,keyasint,omitempty" since:"5"`
 }
 
 type historyVerdict uint8
@@ -120,6 +121,7 @@ func (g *Group) answerHistory(node cluster.NodeID, other appliedHistory) *applie
 	own := g.getAppliedHistory()
 	own.IsContinuation = len(other.Digest) > 0 && bytes.Equal(other.Digest, g.storage.computeEntryDigest(other.Applied.Index))
 	own.MissingRecord, own.BaseTerm, own.Records = g.storage.terms.findMissingRecord(other.PendingRecords), g.storage.terms.BaseTerm, g.storage.terms.Records
+	own.BaseIndex = g.storage.terms.BaseIndex
 	if other.Generation > own.Generation && !own.IsDiverged && own.isComparable(other) && g.status.Load().IsLeader {
 		// Only the earlier membership can evaluate hasObsoleteQuorum.
 		g.startHistoryComparison(node, func(historyVerdict) {})

@@ -33,6 +33,8 @@ type termHistory struct {
 	// RecoveryTerm is that of the latest forced membership, or else the first BaseTerm.
 	RecoveryTerm uint64       `cbor:"3,keyasint,omitempty"`
 	Epochs       epochHistory `cbor:"160,keyasint,omitempty" since:"4"`
+	// BaseIndex, unless zero, is that of the last entry which was applied below cluster.Version3, and so has no record.
+	BaseIndex uint64 `cbor:"161,keyasint,omitempty" since:"5"`
 }
 
 // findRecord returns the last record at or before index, or zero.
@@ -101,6 +103,9 @@ func (g *Group) recordTerms(batch *pebble.Batch, entries []*raftpb.Entry, isChan
 			return nil
 		}
 		history.BaseTerm, history.RecoveryTerm, isChanged = previousTerm, previousTerm, true
+		if g.storage.applied.Index >= firstAppendedIndex {
+			history.BaseIndex = g.storage.applied.Index
+		}
 	}
 	for _, entry := range entries {
 		// An elected leader begins its term with an empty entry.

@@ -68,6 +68,9 @@ func (s *storage) findFirstUnprovenIndex(own, later appliedHistory) uint64 {
 	isRecovered := isRecoveredSince(later, own)
 	if proven.Term < s.terms.BaseTerm || proven.Index == 0 || isRecovered && proven.Term < later.BaseTerm {
 		// No record shows where the term of proven ends.
+		if !isRecovered {
+			proven.Index = max(proven.Index, min(s.getLastUnrecordedIndex(), later.BaseIndex))
+		}
 		return max(proven.Index+1, firstAppendedIndex)
 	}
 	firstIndex := findNextRecordIndex(records, proven.Index)
@@ -76,6 +79,15 @@ func (s *storage) findFirstUnprovenIndex(own, later appliedHistory) uint64 {
 		firstIndex = min(cmp.Or(firstIndex, laterIndex), laterIndex)
 	}
 	return firstIndex
+}
+
+// getLastUnrecordedIndex returns the end of the entries that s has from below cluster.Version3. Nothing can prove or disprove
+// those, so they count as proven as far as the later history has entries of that time too.
+func (s *storage) getLastUnrecordedIndex() uint64 {
+	if s.terms.BaseTerm == 0 {
+		return s.state.Last.Index
+	}
+	return s.terms.BaseIndex
 }
 
 // findNextRecordIndex returns the index of the first of records after index, or zero.

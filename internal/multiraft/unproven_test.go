@@ -180,15 +180,20 @@ func (c *testCluster) replaceIsolatedLeader(prepareReturn func(former *Group)) {
 	_, err := former.Propose(ctx, []byte("uncommitted"))
 	require.Error(c.t, err)
 	c.Network.ResetConnections(transporttest.GetHostName(0))
+	c.removeFirstVoter()
+	former.post(func() { prepareReturn(former) })
+	c.Network.Heal()
+	c.waitUntil("the former leader is destroyed", func() bool { return c.getGroup(0) == nil })
+}
+
+// removeFirstVoter removes node 0, which is absent, and then truncates the log.
+func (c *testCluster) removeFirstVoter() {
 	require.NoError(c.t, c.changeMembership(func(next *cluster.Membership) {
 		next.OutgoingVoters, next.Retiring, next.Voters = next.Voters, next.Voters[:1], next.Voters[1:]
 	}))
 	require.NoError(c.t, c.changeMembership(func(next *cluster.Membership) { next.OutgoingVoters = nil }))
 	require.NoError(c.t, c.changeMembership(func(next *cluster.Membership) { next.Retiring = nil }))
 	c.write(slices.Repeat([]string{"later"}, 100)...)
-	former.post(func() { prepareReturn(former) })
-	c.Network.Heal()
-	c.waitUntil("the former leader is destroyed", func() bool { return c.getGroup(0) == nil })
 }
 
 func TestReplacedLeaderKeepsOnlyTheEntriesOfATermThatTheShardLacks(t *testing.T) {
