@@ -194,6 +194,8 @@ func (n *Node) openTransport() error {
 	if err != nil {
 		return err
 	}
+	// Elsewhere the start-up check takes an entry that the log has lost from the other voters.
+	n.Metadata.SyncRecordsWhile(newSoleVoterCheck(n.Control, id))
 	identityHolder, err := n.createHolder()
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
@@ -27,7 +28,8 @@ const (
 // every recorded log, and Pebble opens only those that it has not flushed, so a stale record is harmless.
 type logRecordingFileSystem struct {
 	vfs.FS
-	directory string
+	directory            string
+	isRecordSyncRequired atomic.Pointer[func() bool]
 
 	mutex sync.Mutex
 	// minimumSizes has the name of each recorded log.
@@ -123,7 +125,7 @@ func (f *logRecordingFileSystem) Create(path string, category vfs.DiskWriteCateg
 	if err := f.recordClosedLog(); err != nil {
 		return nil, err
 	}
-	return createLog(f.FS, path, number, category)
+	return createLog(f.FS, path, number, category, &f.isRecordSyncRequired)
 }
 
 func (f *logRecordingFileSystem) Remove(path string) error {

@@ -9,14 +9,15 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 // Each write-ahead log has a sync record: a file named syncRecordPrefix and the log's number, to which every sync of the log
-// appends the log's size (8 bytes, big-endian) and a CRC-32 of the log's number and that size. The record itself is never
-// synced, so its largest size is exact after the end of a process and a lower bound after a power loss.
+// appends the log's size (8 bytes, big-endian) and a CRC-32 of the log's number and that size. Its largest size is exact
+// after the end of a process. After a power loss it is a lower bound, except under SyncRecordsWhile.
 //
 // Its directory entry is durable with that of the log. A log without one is from a release that recycled files.
 const (
@@ -33,8 +34,14 @@ func encodeSyncEntry(number wal.NumWAL, size uint64) []byte {
 	return binary.BigEndian.AppendUint32(entry, crc32.Update(uint32(number), castagnoliTable, entry))
 }
 
+// SyncRecordsWhile makes each sync of the log sync its record too, whenever isRequired returns true. That is a second sync for
+// each commit, and shows damage at the end of the log after a power loss. isRequired must not block or use the store.
+func (s *Store) SyncRecordsWhile(isRequired func() bool) {
+	s.logs.isRecordSyncRequired.Store(&isRequired)
+}
+
 // createLog precedes Pebble's sync of the directory.
-func createLog(fileSystem vfs.FS, path string, number wal.NumWAL, category vfs.DiskWriteCategory) (vfs.File, error) {
+func createLog(fileSystem vfs.FS, path string, number wal.NumWAL, category vfs.DiskWriteCategory, isRecordSyncRequired *atomic.Pointer[func() bool]) (vfs.File, error) {
 	record, err := fileSystem.Create(makeSyncRecordPath(fileSystem, path), category)
 	if err != nil {
 		return nil, err
@@ -43,7 +50,7 @@ func createLog(fileSystem vfs.FS, path string, number wal.NumWAL, category vfs.D
 	if err != nil {
 		return nil, errors.Join(err, record.Close())
 	}
-	return &logFile{File: file, number: number, record: record}, nil
+	return &logFile{File: file, number: number, record: record, isRecordSyncRequired: isRecordSyncRequired}, nil
 }
 
 // logFile maintains its sync record. Pebble writes and syncs a log from one goroutine at a time.
@@ -52,6 +59,8 @@ type logFile struct {
 	number wal.NumWAL
 	size   uint64
 	record vfs.File
+	// isRecordSyncRequired has the argument of Store.SyncRecordsWhile, or nil.
+	isRecordSyncRequired *atomic.Pointer[func() bool]
 }
 
 func (f *logFile) Write(data []byte) (int, error) {
@@ -66,6 +75,9 @@ func (f *logFile) SyncData() error {
 	if err == nil {
 		// The rows are durable, and without this entry the record is still a lower bound.
 		_, _ = f.record.Write(encodeSyncEntry(f.number, f.size))
+		if isRequired := f.isRecordSyncRequired.Load(); isRequired != nil && (*isRequired)() {
+			_ = f.record.SyncData()
+		}
 	}
 	return err
 }

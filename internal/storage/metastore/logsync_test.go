@@ -45,6 +45,22 @@ func TestLossOfAnySyncedByteOfTheNewestLogIsCorruption(t *testing.T) {
 	})
 }
 
+func TestDamagedEndOfALogIsCorruptionAfterAPowerLossIfItsRecordIsSynced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewCrashableMem()
+		store, err := Open(makeDamageConfig(fileSystem))
+		require.NoError(t, err)
+		defer store.Close()
+		store.SyncRecordsWhile(func() bool { return true })
+		writeSyncedRows(t, store)
+		requireAllRows(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), "intact log")
+		image := fileSystem.CrashClone(vfs.CrashCloneCfg{})
+		rewriteFile(t, image, findNewestLog(t, image), func(content []byte) []byte { return content[:len(content)-1] })
+		_, err = countRows(t, image)
+		require.ErrorIs(t, err, ErrCorrupt)
+	})
+}
+
 // The records end at every distance from the end of a block at which Pebble pads it.
 func TestSyncedSizeIncludesThePaddingOfABlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -64,6 +64,7 @@ type Store struct {
 	// eraseLock has an element during EraseDeletedRows.
 	eraseLock   chan struct{}
 	compactions compactionTracker
+	logs        *logRecordingFileSystem
 }
 
 // Open opens or creates the database.
@@ -126,7 +127,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	options.FS = guardedFileSystem{&backoffFileSystem{logs, config.DelayRetry}}
 	store := &Store{
 		Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)},
-		excisionLock: make(chan struct{}, 1), eraseLock: make(chan struct{}, 1),
+		excisionLock: make(chan struct{}, 1), eraseLock: make(chan struct{}, 1), logs: logs,
 	}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		if !isSalvage {
