@@ -17,7 +17,21 @@ and the second is replaced after `replace-after`. An acknowledged object then ge
 
 **Cost.** One log entry in 10 s for each active group with a voter down. A mismatch between the last two voters stops their shard up to five minutes sooner.
 
-**Still open.** The window is 10 s, or more while calls to the absent voter time out. It is five minutes if both voters fail at once, and has no end while the scrub is paused.
+**Still open.** The window is 10 s, or more while calls to the absent voter time out. It is five minutes if both voters fail at once. A paused scrub no longer stops the comparison of the last two.
 A voter that is wiped takes its intact state with it, so a recorded mismatch saves only one that is absent. Wrong rows are still served until a check finds them.
 
 **Tests.** `TestLastTwoVotersAreComparedBeforeOneOfThemFails`, which gets 404 without the fix, and the expected failure `TestKnownIssueWrongLeaderReplacesVotersThatFailBeforeAComparison`.
+
+## Why a comparison cannot close it
+
+A later review looked for a fix again, and built none of these.
+
+| Option | Why it does not end the loss |
+|---|---|
+| The sum in each acknowledgement | A follower applies an entry after the leader has. If the error is in that entry, and the follower fails first, no two sums ever cover it. The expected failure does that. |
+| Compare a returning voter at its own index, from a history of the leader's sums | It misses every error after that voter's failure, and the wrong answers have been given by then. |
+| Keep the log and the last witness until it returns | [The prototype](bug-outage-decides-a-mismatch.md#limit) stopped the shard in 10 of 12 runs. Two ordinary outages would leave two copies and a log without a bound. |
+| The leader applies its log a second time, to a checkpoint that the voters have confirmed, before it sends a snapshot | This would find a transient error without a peer. It needs a durable checkpoint of each shard and the log since, which is a new store. |
+
+Wrong rows that are served before a check have the same shape. A sum says nothing about one row, and nothing at all about an absent one. Each read would need a second voter,
+which doubles its work and fails whenever only the leader is current, or a hash tree, which adds writes to each apply. Both are new read paths.

@@ -35,8 +35,23 @@ The search also [took object keys for chunks](bug-object-key-parsed-as-log-chunk
 Each sync now appends the log's size to `synced.N`, without a sync of its own, and a log with fewer intact bytes is damaged.
 `TestLossOfAnySyncedByteOfTheNewestLogIsCorruption` truncates and changes a log at every offset.
 
-## What remains
+## A power loss
 
-A power loss drops the entries that the kernel had not written back, about 30 s of them. If the disk also damages the last three syncs or the last block of those seconds, that looks like an unfinished write.
-Syncing the record would double the syncs of each commit, and a record that is synced together with its log proves nothing about that sync.
-The same holds once for the log that an earlier release left. The start-up check handles these cases as a rollback.
+A power loss drops the entries that the kernel had not written back, about 30 s of them. If the disk also damaged the last three syncs or the last block of those seconds, that looked like an unfinished write.
+Beside other voters that loses nothing: a replica that starts after a reboot assumes that it may have been rolled back. A single node lost the writes, and answered 404.
+
+| Option | Result |
+|---|---|
+| Sync the record together with its log | It proves nothing about that sync: either file may reach the disk first. |
+| Write each record to two logs | One damaged copy could be repaired, but it doubles the bytes, needs a second sync too, and is a new format. |
+| Sync the record after its log, on every node | Twice the syncs of each commit, for a case that the start-up check covers. |
+| The same, only on a node that is the only voter of a group | Chosen. That is a single node, and the survivor of a recovery until its groups have grown. |
+
+The commit returns after both syncs, so the record covers every acknowledged entry. A crash between them leaves an entry that nobody was told about.
+
+**Cost.** On a busy virtual disk with ext4, the median of a 1 KB append with its syncs rose from 0.21, 0.25 and 0.29 ms to 0.68, 0.62 and 0.68 ms, in a loop outside the server.
+The record grows, so its sync also commits the file system's journal. A cluster of two or more nodes pays nothing.
+
+**Limits.** The log that an earlier release left has no record. A record that cannot be written or synced stays a lower bound, because a full volume must not stop the node.
+
+**Test.** `TestSingleNodeNoticesADamagedEndOfItsLogAfterAPowerLoss` gets 404 without the second sync.
