@@ -135,10 +135,10 @@ func (w *worker) rehashSuccessors(ctx context.Context, stripes []*object.Stripe,
 		}
 		hasSuccessor = true
 		checks.Go(func() error {
-			state := w.service.config.Client.CheckNewFragment(ctx, w.shard, node, stripes[index].GetReference(body.ID.GetSlot()))
-			if state == fragments.StateGood {
+			switch w.service.config.Client.CheckNewFragment(ctx, w.shard, node, stripes[index].GetReference(body.ID.GetSlot())) {
+			case fragments.StateGood:
 				body.Fragment.RehashedHolder = node
-			} else if state == fragments.StateUnknown {
+			case fragments.StateUnknown:
 				// Each further check could wait for its timeout.
 				return fmt.Errorf("node %s did not check fragment %s", node, body.ID)
 			}
