@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -31,6 +32,18 @@ func (t *transaction) executeCall() *object.Result {
 		*result = row.Result
 		result.IsRepeated, result.IsFromOtherAttempt = true, true
 		result.IsEquivalent = row.OutcomeDigest != [16]byte{} && row.OutcomeDigest == t.computeOutcomeDigest(&row.Result)
+		if result.IsEquivalent && t.isDatedWrite(result) {
+			if keys[len(keys)-1] == call.Key && isUnansweredFirstAttempt(call, row) {
+				// The key has this data already, so the late first attempt of a recorded call would undo nothing.
+				if result = t.execute(); result.Error != nil {
+					return result
+				}
+				row.Result = *result
+			} else {
+				t.postponeExpiry()
+			}
+			row.OutcomeDigest = t.computeOutcomeDigest(result)
+		}
 	case t.state.Calls.IsExpired(call, command.UnixMilli):
 		return newFailure(object.ErrCallExpired)
 	case command.FailCall != nil:
@@ -39,7 +52,7 @@ func (t *transaction) executeCall() *object.Result {
 		result = t.execute()
 	}
 	// A request that the gateway will refuse counts as lost. Its record would refuse the next call too.
-	isAmbiguous := isRetry && call.Kind != object.AttemptOfUniqueCall && !result.IsEquivalent
+	isAmbiguous := isRetry && call.Kind != object.AttemptOfUniqueCall && result.IsFromOtherAttempt && !result.IsEquivalent
 	if command.RenewCall != nil {
 		for _, key := range call.ListKeys() {
 			result.CallExpiryGeneration = t.renewCall(key)
@@ -52,12 +65,40 @@ func (t *transaction) executeCall() *object.Result {
 				row.OutcomeDigest = t.computeOutcomeDigest(result)
 			}
 		}
+		latestSignedUnixMilli := max(cmp.Or(row.LatestSignedUnixMilli, row.LastSignedUnixMilli), call.SignedUnixMilli)
 		row.AddAttempt(call, &t.state.Calls, command.UnixMilli)
+		if t.state.Version >= cluster.Version5 && row.RetryUnixMilli != 0 {
+			row.LatestSignedUnixMilli = latestSignedUnixMilli
+		}
 		for _, key := range keys {
 			t.setCall(t.state.Calls.Generation, key, row)
 		}
 	}
 	return result
+}
+
+// isDatedWrite reports whether a new call that is equal to the command, whose call has result, would renew the date of its key.
+func (t *transaction) isDatedWrite(result *object.Result) bool {
+	return t.state.Version >= cluster.Version5 && result.Error == nil && (t.command.Put != nil || t.command.ReplaceMetadata != nil)
+}
+
+// isUnansweredFirstAttempt reports whether call is a first attempt that was signed after every request in row. It is then a
+// new call, unless its client's clock was set back before a retry.
+func isUnansweredFirstAttempt(call *object.Call, row *callRow) bool {
+	return call.Kind == object.FirstAttemptWithSharedID && row.LastSignedUnixMilli != 0 && row.LatestSignedUnixMilli != 0 &&
+		call.SignedUnixMilli > row.LatestSignedUnixMilli
+}
+
+// postponeExpiry makes lifecycle rules count the age of the key's current version from today, as they would after a new call.
+// A later expiry is right for a retry too, and the version keeps its Last-Modified.
+func (t *transaction) postponeExpiry() {
+	row := t.findObject(t.name)
+	if row == nil || object.AddLifecycleDays(row.GetCommitUnixMilli(), 0) >= object.AddLifecycleDays(t.command.UnixMilli, 0) {
+		return
+	}
+	previous := *row
+	row.CompletedUnixMilli, row.Revision = t.command.UnixMilli, row.Revision+1
+	t.changeVersion(versionChange{name: t.name, before: &previous, after: row, isSilent: true})
 }
 
 // renewCall moves the records with the ID of key into the current generation, whatever their content, and returns

@@ -121,6 +121,7 @@ func TestRefusedCallsWithASharedIDDoNotProlongItsRecord(t *testing.T) {
 // Each of these calls is equal to the recorded one, so each would prolong the record without renewing the object's date.
 func TestPeriodicCallsWithASharedIDTakeEffectAgainAfterARetry(t *testing.T) {
 	f := newFixture(t)
+	f.version = cluster.Version4
 	require.Nil(t, f.applySharedAttempt(object.OtherAttemptWithSharedID).Error)
 	for range 30 {
 		f.advanceMinutes(1, 0)
@@ -131,6 +132,41 @@ func TestPeriodicCallsWithASharedIDTakeEffectAgainAfterARetry(t *testing.T) {
 	require.True(t, f.applySharedAttemptAt(object.FirstAttemptWithSharedID, answeredTime).IsEquivalent, "a copy of an answered request")
 	require.False(t, f.applySharedAttempt(object.FirstAttemptWithSharedID).IsRepeated)
 	require.Equal(t, f.now.UnixMilli(), f.get("key", 0).Version.ModifiedUnixMilli)
+}
+
+func TestNewCallWithASharedIDRenewsTheDateAfterARetry(t *testing.T) {
+	f := newFixture(t)
+	require.Nil(t, f.applySharedAttempt(object.OtherAttemptWithSharedID).Error)
+	for range 40 {
+		answeredTime := f.now
+		f.advanceMinutes(1, 0)
+		require.True(t, f.applySharedAttemptAt(object.FirstAttemptWithSharedID, answeredTime).IsEquivalent, "a copy of an answered request")
+		require.Equal(t, answeredTime.UnixMilli(), f.get("key", 0).Version.ModifiedUnixMilli)
+		require.Equal(t, &object.Result{ModifiedUnixMilli: f.now.UnixMilli()}, f.applySharedAttempt(object.FirstAttemptWithSharedID))
+		require.Equal(t, f.now.UnixMilli(), f.get("key", 0).Version.ModifiedUnixMilli)
+	}
+	f.requireConsistentRows()
+}
+
+func TestEqualPutWithASharedIDPostponesTheExpiry(t *testing.T) {
+	f := newFixture(t)
+	f.setRule(cluster.LifecycleRule{ExpirationDays: 1})
+	midnight := time.UnixMilli(object.AddLifecycleDays(f.now.Add(time.Hour).UnixMilli(), 0))
+	f.now = midnight.Add(-10 * time.Minute)
+	first := f.applySharedAttempt(object.FirstAttemptWithSharedID)
+	f.advanceMinutes(20, 0)
+	// This is a retry, or a new call whose first attempt was lost.
+	for range 2 {
+		require.Equal(t, first.ModifiedUnixMilli, f.applySharedAttempt(object.OtherAttemptWithSharedID).ModifiedUnixMilli)
+	}
+	f.now = midnight.Add(day + time.Minute)
+	f.runMaintenance()
+	require.Nil(t, f.get("key", 0).Error)
+	require.Equal(t, first.ModifiedUnixMilli, f.get("key", 0).Version.ModifiedUnixMilli)
+	f.now = f.now.Add(day)
+	f.runMaintenance()
+	require.ErrorIs(t, f.get("key", 0).Error.AsError(), object.ErrNoSuchKey)
+	f.requireConsistentRows()
 }
 
 func TestRefusedRetryWithASharedIDDoesNotRefuseTheNextCall(t *testing.T) {

@@ -58,3 +58,25 @@ func TestProxyReplayHasNoSecondEffect(t *testing.T) {
 		})
 	}
 }
+
+func TestReplayThatItsProxySignsAgainUndoesNoNewerWrite(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		put, creation := f.newForkedCall(http.MethodPut, "/bucket/key", "old"), f.newForkedCall(http.MethodPut, "/other", "")
+		calls := []*sdkCall{put.copyWithProxyID(), creation.copyWithProxyID()}
+		for _, call := range calls {
+			call.requireLaterCall(http.StatusOK)
+			call.requireLaterCall(http.StatusOK)
+		}
+		f.putText("/bucket/key", "new")
+		f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
+		for _, call := range calls {
+			call.requireLaterCall(http.StatusServiceUnavailable)
+		}
+		require.Equal(t, "new", f.fetchText("/bucket/key"))
+		require.NotContains(t, f.fetchText("/"), "other")
+
+		// A forked worker's equal call has another ID of the proxy.
+		put.copyWithProxyID().requireLaterCall(http.StatusOK)
+		require.Equal(t, "old", f.fetchText("/bucket/key"))
+	})
+}

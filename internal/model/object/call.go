@@ -122,6 +122,9 @@ type CallRecord[Result any] struct {
 	LastSignedUnixMilli int64 `cbor:"110,keyasint,omitempty"`
 	// RetryUnixMilli, unless zero, is the nodes' time at the latest OtherAttemptWithSharedID.
 	RetryUnixMilli int64 `cbor:"112,keyasint,omitempty"`
+	// LatestSignedUnixMilli, unless zero, is the latest signing time of a recorded request. Only a shard sets it, from
+	// cluster.Version5 on, once a retry has raised LastSignedUnixMilli above that time.
+	LatestSignedUnixMilli int64 `cbor:"113,keyasint,omitempty"`
 	// OutcomeDigest, unless zero, identifies the state in which a new, equal call would change nothing and get Result.
 	OutcomeDigest [16]byte `cbor:"111,keyasint,omitzero"`
 	Version3Attempts

@@ -2,7 +2,7 @@ package object
 
 import "time"
 
-// This file applies the log entries of cluster versions 2 and 3. No entry of a later version has these fields.
+// This file applies the log entries of cluster versions 2 and 3. Of these fields, an entry of a later version has only ProxyID.
 
 // maxSigningDrift is how much further a client's clock may advance between two attempts than the nodes' time.
 const maxSigningDrift = 10 * time.Second

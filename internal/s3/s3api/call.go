@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 )
 
@@ -59,7 +60,12 @@ func (r *request) newCall() *object.Call {
 		if isFirstAttempt && r.getHeader("Authorization") != "" {
 			kind = object.FirstAttemptWithSharedID
 		}
-		call.MarkSharedID(kind, r.server.backend.GetMap().ClusterVersion, computeCallID(appendFields(seed, proxyID)))
+		clusterVersion, replayID := r.server.backend.GetMap().ClusterVersion, computeCallID(appendFields(seed, proxyID))
+		call.MarkSharedID(kind, clusterVersion, replayID)
+		if kind == object.FirstAttemptWithSharedID && proxyID != "" && clusterVersion >= cluster.Version5 {
+			// A proxy that signs its replay again gives it the later time of a new call.
+			call.ProxyID = replayID
+		}
 	case isFirstAttempt && proxyID == "" && r.getHeader("Expect") != "":
 		// Browsers do not wait for "100 Continue", and a proxy that passes that wait on has no body to replay.
 		call.MarkOnlyRequest()

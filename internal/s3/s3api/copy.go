@@ -259,7 +259,7 @@ func (r *request) describeEarlierCopy(result *object.Result) error {
 		return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("An earlier attempt has taken effect, and its version cannot be read."), err)
 	}
 	// A copy that has been replaced has no expiry.
-	if copied.Error == nil && copied.Version.ETag == result.ETag && copied.Version.GetCommitUnixMilli() == result.ModifiedUnixMilli {
+	if copied.Error == nil && copied.Version.ETag == result.ETag && (result.IsEquivalent || copied.Version.GetCommitUnixMilli() == result.ModifiedUnixMilli) {
 		r.setExpirationHeader(copied.Version)
 	}
 	return nil
