@@ -192,9 +192,3 @@ groups:
         annotations:
           summary: "The destination of bucket {{ $labels.bucket }} is unreachable, or refuses changes."
           action: Run `kavrel replication status`, which names the cause.
-      - alert: KavrelReplicationLostDeletions
-        expr: max by (job, bucket) (kavrel_replication_dropped_deletions) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "The replica of bucket {{ $labels.bucket }} keeps {{ $value }} deleted versions."
-          action: Run `kavrel replication verify`, which lists them.

@@ -98,7 +98,7 @@ func printReplication(t *terminal, status *adminapi.Replication) {
 	if status.Gap == string(object.GapDestinationRecovery) {
 		t.printLine("Gap      %s, which may have undone deletions; run `kavrel replication verify %s`", status.Gap, status.Bucket)
 	} else if status.Gap != "" {
-		t.printLine("Gap      %s, with %s deletions not sent; run `kavrel replication verify %s`", status.Gap, formatCount(status.DroppedCount), status.Bucket)
+		t.printLine("Gap      %s; run `kavrel replication verify %s`", status.Gap, status.Bucket)
 	}
 	if status.Error != "" {
 		t.printLine("Error    %s", escapeText(status.Error))
@@ -140,9 +140,6 @@ func (c *replicationWaitCommand) Run(ctx context.Context, t *terminal) error {
 	status, err := c.waitForDelivery(ctx, t, false)
 	if err != nil {
 		return err
-	}
-	if status.DroppedCount > 0 {
-		return fmt.Errorf("the remote has every version, but a full queue has lost %s deletions; `kavrel replication verify %s` lists their versions", formatCount(status.DroppedCount), c.Bucket)
 	}
 	if status.Gap == string(object.GapDestinationRecovery) {
 		return fmt.Errorf("the remote has every version, but its recovery may have undone deletions; `kavrel replication verify %s` lists their versions", c.Bucket)

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// gaugeSet describes the Progress of one kind of consumer.
+// gaugeSet describes the Progress of one kind of consumer. dropped is nil for a replication, which drops nothing.
 type gaugeSet struct{ backlog, lag, dropped, failing *prometheus.Desc }
 
 var webhookGauges = gaugeSet{
@@ -21,7 +21,6 @@ var webhookGauges = gaugeSet{
 var replicationGauges = gaugeSet{
 	backlog: prometheus.NewDesc("kavrel_replication_backlog_events", "Changes that are queued for the destination.", []string{"bucket"}, nil),
 	lag:     prometheus.NewDesc("kavrel_replication_lag_seconds", "Upper bound of the age of the oldest change that the destination lacks.", []string{"bucket"}, nil),
-	dropped: prometheus.NewDesc("kavrel_replication_dropped_deletions", "Deletions that full queues have lost since the last verify.", []string{"bucket"}, nil),
 	failing: prometheus.NewDesc("kavrel_replication_failing", "1 while calls to the destination fail.", []string{"bucket"}, nil),
 }
 
@@ -63,9 +62,9 @@ func (*metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, gauges := range []gaugeSet{webhookGauges, replicationGauges} {
 		descriptions <- gauges.backlog
 		descriptions <- gauges.lag
-		descriptions <- gauges.dropped
 		descriptions <- gauges.failing
 	}
+	descriptions <- webhookGauges.dropped
 }
 
 // Collect implements prometheus.Collector.
@@ -73,7 +72,9 @@ func (m *metrics) Collect(values chan<- prometheus.Metric) {
 	for _, s := range *m.samples.Load() {
 		values <- prometheus.MustNewConstMetric(s.gauges.backlog, prometheus.GaugeValue, float64(s.progress.EventCount), s.label)
 		values <- prometheus.MustNewConstMetric(s.gauges.lag, prometheus.GaugeValue, s.lag.Seconds(), s.label)
-		values <- prometheus.MustNewConstMetric(s.gauges.dropped, prometheus.GaugeValue, float64(s.progress.DroppedCount), s.label)
+		if s.gauges.dropped != nil {
+			values <- prometheus.MustNewConstMetric(s.gauges.dropped, prometheus.GaugeValue, float64(s.progress.DroppedCount), s.label)
+		}
 		var failing float64
 		if s.isFailing || s.progress.Error != "" {
 			failing = 1

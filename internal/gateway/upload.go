@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/hex"
@@ -40,6 +41,8 @@ type upload struct {
 	quota    quotaReservation
 	// startTime is zero unless the version is dated at the start of the upload.
 	startTime time.Time
+	// measureUnwatched may be nil.
+	measureUnwatched func() time.Duration
 }
 
 // Upload stores body and commits command, a Put or PutPart. It implements s3api.Backend.
@@ -48,7 +51,7 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 		return nil, err
 	}
 	defer g.writes.FinishRequest()
-	u := &upload{gateway: g, bucket: bucket, command: command, target: shardclient.SelectKey(bucket, command.Key)}
+	u := &upload{gateway: g, bucket: bucket, command: command, target: shardclient.SelectKey(bucket, command.Key), measureUnwatched: body.MeasureUnwatched}
 	u.content = object.Content{Attempt: body.Transfer.Attempt, Offset: body.Transfer.Offset, TransferID: body.Transfer.ID}
 	defer u.startCallRenewal(ctx)()
 	defer u.quota.release()
@@ -82,7 +85,7 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 		return nil, err
 	}
 	if u.command.Put != nil && !source.body.IsCopy {
-		u.startTime = time.Now()
+		u.startTime = cmp.Or(source.body.StartTime, time.Now())
 	}
 	last, err := source.readChunk(ctx)
 	isStreamed := err == nil && !source.isFinished
@@ -281,6 +284,9 @@ func (u *upload) commitContent(ctx context.Context, request *mutation, lastBody 
 		// Last-Modified has whole seconds, so a shorter upload keeps the date of its commit.
 		if request.Command.Put != nil && !u.startTime.IsZero() && time.Since(u.startTime) >= time.Second {
 			request.Command.Put.TransferMillis = time.Since(u.startTime).Milliseconds()
+		}
+		if u.measureUnwatched != nil && request.Command == u.command && u.gateway.GetMap().ClusterVersion >= cluster.Version5 {
+			request.Command.UnwatchedMillis = u.measureUnwatched().Milliseconds()
 		}
 	}
 	for restoreCount := 0; ; restoreCount++ {

@@ -12,6 +12,9 @@ func (t *transaction) deleteItems(operation *object.Delete) *object.Result {
 	results := make([]object.DeleteResult, len(operation.Items))
 	for index := range operation.Items {
 		results[index] = t.deleteItem(&operation.Items[index], operation.BypassesGovernance)
+		if results[index].Error == nil {
+			t.recordChange(name{t.name.bucket, operation.Items[index].Key})
+		}
 	}
 	return &object.Result{Deleted: results, OmittedCount: operation.OmittedCount, Range: t.state.Split.Range}
 }

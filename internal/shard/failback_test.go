@@ -257,7 +257,9 @@ func TestFailbackDeletionKeepsOnlyAVersionWithAnUnreplicatedLock(t *testing.T) {
 			deletion := newImport(object.Sequence(id), 2)
 			deletion.IsDeletion, deletion.Deleted = true, second.readEvents(queue)[0].Deleted
 			require.Nil(t, first.sendImport(deletion, false))
-			require.Equal(t, test.isKept, first.get(importedKey, id).Error == nil)
+			kept := first.get(importedKey, id)
+			require.Equal(t, test.isKept, kept.Error == nil)
+			require.True(t, !test.isKept || kept.Version.Attributes.IsPrivate, "no grant to everyone may reach a deleted version")
 		})
 	}
 }

@@ -14,13 +14,10 @@ const (
 	defaultMaxFeedBytes = 32 << 20
 	// feedRowOverheadBytes is added to the value of an event for its key.
 	feedRowOverheadBytes = tablePrefixSize + 3*numberSize
-	// A queue may have a multiple of the bytes that all queues together leave free. So n queues without a consumer
-	// take n/(n+1) of the limit, and the others still have room. A deletion, which no scan can find later, may use more.
-	eventShareFactor, deletionShareFactor = 1, 4
 )
 
 // recordEvents adds change to the queues of its bucket. It precedes the write of change.after, which it may modify.
-// It never refuses anything: a full queue gets a gap, or defers the version to a scan.
+// It never refuses anything: a full queue gets a gap, defers the version to a scan, or takes a deletion as excess.
 func (t *transaction) recordEvents(change versionChange) {
 	if t.state.FeedQueueCount == 0 || change.isSilent {
 		return
@@ -108,7 +105,7 @@ func classifyUpdate(operation *object.UpdateVersion) cluster.EventKind {
 }
 
 func (t *transaction) queueNotification(queue *object.FeedQueue, change versionChange, kind cluster.EventKind, ruleID string) {
-	if !t.hasFeedSpace(queue, eventShareFactor) {
+	if !t.hasFeedSpace(queue) {
 		queue.DroppedCount++
 		t.appendGap(queue, object.GapOverflow)
 		return
@@ -138,19 +135,32 @@ func (t *transaction) queueForReplication(queue *object.FeedQueue, change versio
 			queue.GapReason = object.GapWriteOff
 		}
 		t.allocatePosition(queue)
-	case kind.IsDeletion() && t.hasFeedSpace(queue, getDeletionShareFactor(queue)):
-		event.Term = t.bucket.Term
+	case kind.IsDeletion() && !t.hasFeedSpace(queue) && row.isUnqueued(queue.ID):
+		t.allocatePosition(queue)
+	case kind.IsDeletion():
+		// No scan can find a deletion later. The event is smaller than the rows that it replaces, and a full queue
+		// admits no new version, so the versions that the destination may have bound the excess.
+		event.Term, event.IsExcess = t.bucket.Term, !t.hasFeedSpace(queue)
 		event.Deleted = object.DeletedState{Digest: row.ComputeContentDigest(), Retention: row.Attributes.Lock.Retention, Updates: row.Updates}
 		t.appendEvent(queue, event)
-	case kind.IsDeletion():
-		queue.DroppedCount, queue.GapReason = queue.DroppedCount+1, object.GapOverflow
-		t.allocatePosition(queue)
-	case t.hasFeedSpace(queue, eventShareFactor) && !t.mayFollowUnscannedVersion(queue, change):
-		row.FeedPosition, row.IsFeedDeferred = t.appendEvent(queue, event), false
+	case t.hasFeedSpace(queue) && !t.mayFollowUnscannedVersion(queue, change):
+		row.setFeedEvent(t.appendEvent(queue, event))
 	default:
 		t.deferVersion(queue, n, row)
+		// The destination may have a version that an operator has imported or undeleted.
+		if change.before == nil && !row.IsImported && row.Updates.Restoration == 0 {
+			row.UnqueuedTarget = queue.ID.Target
+		}
 	}
 }
+
+// setFeedEvent records that the event at position sends r.
+func (r *versionRow) setFeedEvent(position uint64) {
+	r.FeedPosition, r.IsFeedDeferred, r.UnqueuedTarget = position, false, 0
+}
+
+// isUnqueued reports whether r was created during the replication of queue id, which cannot have sent it yet.
+func (r *versionRow) isUnqueued(id object.FeedQueueID) bool { return r.UnqueuedTarget == id.Target }
 
 // appendGap extends the last event of queue if that is a gap with the same reason. The extended gap has a new position,
 // because its consumer may be delivering the old one.
@@ -164,16 +174,10 @@ func (t *transaction) appendGap(queue *object.FeedQueue, reason object.GapReason
 	t.appendEvent(queue, gap)
 }
 
-// getDeletionShareFactor gives a paused queue, which may never get a consumer, only the share of a dead webhook.
-func getDeletionShareFactor(queue *object.FeedQueue) int64 {
-	if queue.IsPaused {
-		return eventShareFactor
-	}
-	return deletionShareFactor
-}
-
-func (t *transaction) hasFeedSpace(queue *object.FeedQueue, shareFactor int64) bool {
-	return queue.EventBytes < shareFactor*(cmp.Or(t.state.MaxFeedBytes, defaultMaxFeedBytes)-t.state.FeedBytes)
+// hasFeedSpace lets a queue have as many bytes as all queues together leave free. So n queues without a consumer
+// take n/(n+1) of the limit, and the others still have room.
+func (t *transaction) hasFeedSpace(queue *object.FeedQueue) bool {
+	return queue.EventBytes < cmp.Or(t.state.MaxFeedBytes, defaultMaxFeedBytes)-t.state.FeedBytes
 }
 
 // allocatePosition returns a position above those of earlier entries in any queue, and of the histories that a recovery has discarded.
@@ -205,7 +209,12 @@ func (t *transaction) deleteEvent(queue *object.FeedQueue, event *object.FeedEve
 
 func (t *transaction) countEvent(queue *object.FeedQueue, event *object.FeedEvent, size int, delta int64) {
 	byteCount := delta * int64(size+feedRowOverheadBytes)
-	queue.EventCount, queue.EventBytes, t.state.FeedBytes = queue.EventCount+delta, queue.EventBytes+byteCount, t.state.FeedBytes+byteCount
+	queue.EventCount, queue.EventBytes = queue.EventCount+delta, queue.EventBytes+byteCount
+	if event.IsExcess {
+		queue.ExcessBytes += byteCount
+	} else {
+		t.state.FeedBytes += byteCount
+	}
 	if event.IsFailed {
 		queue.FailedCount += delta
 	}
@@ -226,7 +235,7 @@ func (t *transaction) updateFeed(operation *object.UpdateFeed) *object.Result {
 			queue.Error = *operation.Error
 		}
 		if operation.StartsScan && queue.ID.IsReplication() {
-			queue.DroppedCount, queue.GapReason, queue.IsDestinationRecovered = 0, "", false
+			queue.GapReason, queue.IsDestinationRecovered = "", false
 			t.startScan(queue, true)
 		}
 		if operation.RequiresScan && queue.ID.IsReplication() {

@@ -190,7 +190,7 @@ func (t *transaction) unsubscribe(id object.FeedQueueID, discardsEvents bool) {
 		t.storeSubscriptions(id.Bucket, slices.DeleteFunc(slices.Clone(t.getSubscriptions(id.Bucket)), func(s object.Subscription) bool { return s.Target == id.Target }))
 		if queue.IsUnsubscribed = true; discardsEvents {
 			t.deletePrefix(t.makeEventPrefix(id))
-			t.state.FeedBytes -= queue.EventBytes
+			t.state.FeedBytes -= queue.EventBytes - queue.ExcessBytes
 			queue.EventCount = 0
 		}
 	})

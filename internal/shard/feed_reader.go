@@ -78,7 +78,7 @@ func (r FeedReader) ReadEvents(id object.FeedQueueID, position uint64, limit int
 }
 
 // ReadVersion returns a version of the queue's bucket, or nil, and the queue's LastPosition in the same state.
-// A zero sequence selects the key's current version or delete marker.
+// A zero sequence selects the key's newest version or delete marker that the destination may have.
 func (r FeedReader) ReadVersion(id object.FeedQueueID, version object.VersionName) (found *FeedVersion, position uint64, err error) {
 	err = r.readQueue(id, func(v *view, queue *object.FeedQueue) {
 		n := name{id.Bucket, version.Key}
@@ -88,7 +88,7 @@ func (r FeedReader) ReadVersion(id object.FeedQueueID, version object.VersionNam
 		}
 		row := v.findBySequence(n, version.Sequence)
 		if version.Sequence == 0 {
-			row = v.findByID(n, 0)
+			row = v.findNewestQueued(id, n)
 		}
 		if position = queue.LastPosition; row == nil {
 			return
@@ -104,6 +104,19 @@ func (r FeedReader) ReadVersion(id object.FeedQueueID, version object.VersionNam
 		}
 	})
 	return found, position, err
+}
+
+// findNewestQueued omits the versions whose deletion may get no event in queue id. It returns nil if there is no other.
+func (v *view) findNewestQueued(id object.FeedQueueID, n name) *versionRow {
+	if row := v.findObject(n); row != nil && !row.isUnqueued(id) {
+		return row
+	}
+	for row := range v.scanHistory(n, 0) {
+		if !row.isUnqueued(id) {
+			return row
+		}
+	}
+	return nil
 }
 
 // ReadScanPage returns the next step of the queue's scan, or nil if none is running, and the versions, without their

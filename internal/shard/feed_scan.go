@@ -74,7 +74,7 @@ func (t *transaction) continueScan(queue *object.FeedQueue, step *object.FeedSca
 		// The limit of the feed does not apply, because the consumer continues a scan only while its queue is short.
 		previous := *row
 		event := &object.FeedEvent{Kind: cluster.EventScan, UnixMilli: t.getReachedUnixMilli(), Key: version.name.key, Sequence: row.Sequence}
-		row.FeedPosition, row.IsFeedDeferred = t.appendEvent(queue, event), false
+		row.setFeedEvent(t.appendEvent(queue, event))
 		scan.EndPosition, scan.QueuedCount = row.FeedPosition, scan.QueuedCount+1
 		t.changeVersion(versionChange{name: version.name, before: &previous, after: row, isSilent: true})
 	}

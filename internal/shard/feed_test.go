@@ -32,9 +32,13 @@ func (f *fixture) countFeed(state *State) {
 			if index == 0 {
 				require.Equal(f.t, [2]any{event.Position, event.UnixMilli}, [2]any{queue.HeadPosition, queue.HeadUnixMilli})
 			}
-			actual.EventCount, actual.EventBytes = actual.EventCount+1, actual.EventBytes+int64(len(codec.Marshal(event))+feedRowOverheadBytes)
+			byteCount := int64(len(codec.Marshal(event)) + feedRowOverheadBytes)
+			if actual.EventCount, actual.EventBytes = actual.EventCount+1, actual.EventBytes+byteCount; event.IsExcess {
+				actual.ExcessBytes += byteCount
+			}
 		}
-		require.Equal(f.t, [2]int64{actual.EventCount, actual.EventBytes}, [2]int64{queue.EventCount, queue.EventBytes})
+		require.Equal(f.t, [3]int64{actual.EventCount, actual.EventBytes, actual.ExcessBytes}, [3]int64{queue.EventCount, queue.EventBytes, queue.ExcessBytes})
+		state.FeedBytes -= actual.ExcessBytes
 	}
 }
 
@@ -375,7 +379,7 @@ func TestDestinationHasWhatTheQueueReportsAsComplete(t *testing.T) {
 		queue := f.getQueue(model.id)
 		require.Equal(t, f.now.UnixMilli(), queue.GetCompleteUnixMilli(f.now.UnixMilli()))
 		require.Subset(t, slices.Collect(maps.Keys(model.versions)), slices.Collect(maps.Keys(writtenOff)))
-		require.LessOrEqual(t, len(model.versions), len(changeTimes)+len(writtenOff)+int(queue.DroppedCount))
+		require.LessOrEqual(t, len(model.versions), len(changeTimes)+len(writtenOff))
 		f.requireConsistentRows()
 	})
 }
@@ -403,4 +407,46 @@ func TestDiscardedReplicationLeavesNothingBehind(t *testing.T) {
 	require.Empty(t, f.dumpRows(tableQueue.makeKey(testShard)))
 	require.Empty(t, f.dumpRows(tableEvent.makeKey(testShard)))
 	f.requireConsistentRows()
+}
+
+func TestFullQueueKeepsEachDeletionThatTheDestinationNeeds(t *testing.T) {
+	f := newFixture(t)
+	model := newReplicaModel(f, f.startReplication())
+	ids := f.putVersions("sent", 50)
+	model.drain()
+	webhook := f.subscribeWebhook("live", "live")
+	f.updateFeed(object.UpdateFeed{MaxBytes: 1000})
+	for _, id := range ids {
+		f.putTags("sent", id)
+		f.delete("sent", id)
+	}
+	full := f.getQueue(model.id)
+	require.Greater(t, full.ExcessBytes, int64(1000))
+	for range 50 {
+		f.delete("temporary", f.put("temporary", 1).VersionID)
+	}
+	require.Equal(t, full.EventBytes, f.getQueue(model.id).EventBytes, "a version that was never queued needs no deletion")
+	f.put("live", 1)
+	require.Equal(t, []string{"ObjectCreated:Put live"}, f.takeEvents(webhook))
+	model.drain()
+	require.Len(t, model.versions, 1)
+	require.Empty(t, f.getQueue(model.id).GapReason)
+	require.Zero(t, f.machine.GetState().FeedBytes)
+}
+
+// A destination that orders by arrival gets that version after a deletion. An unqueued one may vanish without an event.
+func TestNewestVersionOfAKeyOmitsUnqueuedOnes(t *testing.T) {
+	f := newFixture(t)
+	model := newReplicaModel(f, f.startReplication())
+	sent := f.put("key", 1).VersionID
+	model.drain()
+	f.updateFeed(object.UpdateFeed{MaxBytes: 1})
+	f.put("other", 1)
+	unqueued := f.putVersions("key", 2)
+	for _, expected := range []object.VersionID{sent, unqueued[1]} {
+		newest, _, err := f.getFeed().ReadVersion(model.id, object.VersionName{Key: "key"})
+		require.NoError(t, err)
+		require.Equal(t, expected, newest.GetVersionID())
+		model.drain()
+	}
 }

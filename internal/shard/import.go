@@ -84,7 +84,14 @@ func (t *transaction) isUnreplicatedCopy(row *versionRow) bool {
 
 func (t *transaction) importDeletion(operation *object.Import, visible, hidden *versionRow) {
 	if visible != nil {
-		if visible.MatchesContentDigest(operation.Deleted.Digest) && !visible.hasUnreplicatedLock(operation.Deleted, t.getReachedUnixMilli()) {
+		switch previous := *visible; {
+		case !visible.MatchesContentDigest(operation.Deleted.Digest):
+		case visible.hasUnreplicatedLock(operation.Deleted, t.getReachedUnixMilli()):
+			// The source may grant public access because the version is gone. A private ACL overrides every such grant.
+			visible.Attributes.IsPrivate, visible.Attributes.IsPublic = true, false
+			visible.Updates.ACL, visible.Revision = t.getUpdateTerm(), visible.Revision+1
+			t.changeVersion(versionChange{name: t.name, before: &previous, after: visible, isSilent: previous.Attributes.IsPrivate})
+		default:
 			visible.Stamp = operation.Stamp
 			t.hideVersion(t.name, visible)
 		}
@@ -195,7 +202,8 @@ func (t *transaction) insertVersion(n name, row *versionRow) {
 	} else if row.NoncurrentUnixMilli = 0; current != nil {
 		t.setNoncurrent(n, current, true, row.GetCommitUnixMilli())
 	}
-	row.HiddenUnixMilli, row.FeedPosition, row.IsFeedDeferred, row.Revision = 0, 0, false, row.Revision+1
+	row.HiddenUnixMilli, row.Revision = 0, row.Revision+1
+	row.setFeedEvent(0)
 	t.changeVersion(versionChange{name: n, after: row})
 	t.raiseSequenceBase((uint64(row.Sequence)>>importGapShift + 2) << importGapShift)
 }

@@ -59,7 +59,8 @@ const (
 	// tablePrefixUsage maps (first position, last position, bucket ID) to a countRow, and those and a top-level prefix
 	// to an object.Usage. It needs cluster.Version5.
 	tablePrefixUsage table = 'q'
-	// tableRequest maps (epoch, request ID) to an object.Result.
+	// tableRequest maps (epoch, request ID) to an object.Result. From cluster.Version5 on, it also maps (epoch, hash of a name)
+	// to the time of its latest deletion or update.
 	tableRequest table = 'r'
 	// tableState has one row, the stateRow.
 	tableState table = 's'

@@ -129,6 +129,9 @@ func (t *transaction) putPart(operation *object.PutPart) *object.Result {
 	key := t.makePartKey(upload.ID, operation.Number)
 	var replaced partRow
 	if t.get(key, &replaced) {
+		if t.mayFollowAbandonment(replaced.ModifiedUnixMilli) {
+			return newFailure(object.ErrUploadOvertaken)
+		}
 		t.releaseAttempts(replaced.Attempt)
 		t.countParts(t.name, upload.ID, -1, -replaced.Size)
 	}

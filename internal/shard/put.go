@@ -49,6 +49,9 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 	if failure != nil {
 		return newFailure(failure)
 	}
+	if t.isKeyOvertaken() {
+		return newFailure(object.ErrUploadOvertaken)
+	}
 	if operation.TransferMillis > 0 {
 		write.dates = t.newDateCandidates(t.command.UnixMilli-operation.TransferMillis, write.current)
 	}
@@ -186,6 +189,7 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 	}
 	row.Revision++
 	t.changeVersion(versionChange{name: t.name, before: &previous, after: row})
+	t.recordChange(t.name)
 	if t.bucket.Versioning == cluster.VersioningOff {
 		return &object.Result{}
 	}

@@ -24,6 +24,8 @@ type versionRow struct {
 	// the change has no event there, and waits for a scan.
 	FeedPosition   uint64 `cbor:"215,keyasint,omitempty"`
 	IsFeedDeferred bool   `cbor:"216,keyasint,omitempty"`
+	// UnqueuedTarget, unless zero, is that of a queue which has deferred the version's creation and has no event for it yet.
+	UnqueuedTarget uint64 `cbor:"217,keyasint,omitempty"`
 	// IsImported means that another site or store has created the version. Stamp is that of the latest object.Import.
 	IsImported bool         `cbor:"222,keyasint,omitempty"`
 	Stamp      object.Stamp `cbor:"223,keyasint,omitzero"`

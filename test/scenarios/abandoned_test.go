@@ -1,7 +1,10 @@
 package scenarios
 
 import (
+	"encoding/xml"
 	"net/http"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,6 +49,47 @@ func TestOldWriteIsProposedOnlyForAClientThatIsKnownToWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The proxy has missed the client's close, so the upload's connection stays open.
+func TestOldUploadBehindAProxyUndoesNoNewerWrite(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, gateway, _ := f.getShardMachines()
+		var upload struct {
+			ID string `xml:"UploadId"`
+		}
+		require.NoError(t, xml.Unmarshal(f.requireStatus(http.StatusOK, leader, http.MethodPost, "parts?uploads", nil).Body, &upload))
+		part := "parts?partNumber=1&uploadId=" + upload.ID
+		targets := []string{"unchanged", "overwritten", "deleted", "tagged", "absent", part}
+		for _, key := range targets[:4] {
+			f.requireStatus(http.StatusOK, gateway, http.MethodPut, key, []byte("first"))
+		}
+		f.Partition(gateway)
+		statuses := make([]int, len(targets))
+		var uploads sync.WaitGroup
+		for index, target := range targets {
+			call := f.newCall(http.MethodPut, "/bucket/"+target, "old", "X-Kavrel-Proxy-Passes-Close", "1").copyWithProxyID()
+			uploads.Go(func() {
+				if response, err := gateway.SendS3Request(t.Context(), call.request); err == nil {
+					statuses[index] = response.Status
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		f.requireStatus(http.StatusOK, leader, http.MethodPut, "overwritten", []byte("new"))
+		f.requireStatus(http.StatusOK, leader, http.MethodPut, part, []byte("new"))
+		f.requireStatus(http.StatusOK, leader, http.MethodPut, "tagged?tagging", []byte("<Tagging><TagSet><Tag><Key>k</Key><Value>v</Value></Tag></TagSet></Tagging>"))
+		f.requireStatus(http.StatusNoContent, leader, http.MethodDelete, "deleted", nil)
+		f.requireStatus(http.StatusNoContent, leader, http.MethodDelete, "absent", nil)
+		time.AfterFunc(1500*time.Millisecond, f.Network.Heal)
+		uploads.Wait()
+		require.Equal(t, append([]int{http.StatusOK}, slices.Repeat([]int{http.StatusServiceUnavailable}, len(targets)-1)...), statuses)
+		for key, expected := range map[string]string{"unchanged": "old", "overwritten": "new", "tagged": "first"} {
+			require.Equal(t, expected, f.fetchText("/bucket/"+key))
+		}
+		f.requireStatus(http.StatusNotFound, leader, http.MethodGet, "deleted", nil)
+		f.requireStatus(http.StatusNotFound, leader, http.MethodGet, "absent", nil)
+	})
 }
 
 func TestLeaderRefusesAProposalThatArrivesAfterItsDeadline(t *testing.T) {

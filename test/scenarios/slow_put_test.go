@@ -69,6 +69,29 @@ func TestPutThatWaitsForItsShardIsDatedAtItsStart(t *testing.T) {
 	}
 }
 
+// The gateway must learn of the bucket before it reads the body.
+func TestPutThatWaitsBeforeItsBodyIsDatedAtItsStart(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, gateway, _ := f.getShardMachines()
+		send := func(m *simcluster.Machine, call *sdkCall) *simcluster.Response {
+			response, err := m.SendS3Request(t.Context(), call.request)
+			require.NoError(t, err)
+			require.Equal(t, http.StatusOK, response.Status, "%s", response.Body)
+			return response
+		}
+		f.Partition(gateway)
+		time.Sleep(5 * time.Second)
+		send(leader, f.newCall(http.MethodPut, "/other", ""))
+		startTime := time.Now()
+		time.AfterFunc(3*time.Second, f.Network.Heal)
+		send(gateway, f.newCall(http.MethodPut, "/other/key", "content"))
+		require.Greater(t, time.Since(startTime), 3*time.Second)
+		date, err := http.ParseTime(send(leader, f.newCall(http.MethodGet, "/other/key", "")).Header.Get("Last-Modified"))
+		require.NoError(t, err)
+		require.WithinDuration(t, startTime, date, 1500*time.Millisecond)
+	})
+}
+
 func TestPublicReadPutKeepsItsACLIfItsBucketBecomesPrivate(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		f.newCall(http.MethodPut, "/other", "", "X-Amz-Acl", "public-read-objects").requireAttempt(1, http.StatusOK)

@@ -86,7 +86,7 @@ type Replication struct {
 	IsReadOnly   bool   `json:"read_only"`
 	Source       string `json:"source,omitempty"`
 	UndeleteDays int    `json:"undelete_days,omitempty"`
-	// DroppedCount counts only deletions, and LagSeconds is the age of the bucket while CompleteUnixMilli is zero.
+	// DroppedCount is zero, and LagSeconds is the age of the bucket while CompleteUnixMilli is zero.
 	FeedProgress
 	// The destination has every change that was acknowledged before CompleteUnixMilli.
 	CompleteUnixMilli int64 `json:"complete_unix_milli"`

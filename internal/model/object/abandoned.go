@@ -12,6 +12,10 @@ const MaxProposalDelay = 9 * time.Second
 // An earlier proposal of it may have taken effect.
 var ErrRequestAbandoned = newRefusal("RequestAbandoned", "The client may have stopped waiting for the request.")
 
+// ErrUploadOvertaken refuses an upload that would undo a write which its client may have sent after it gave up.
+var ErrUploadOvertaken = ErrServiceUnavailable.WithMessage("The key has changed while this upload waited behind a proxy, " +
+	"which can hide that its client has left. The upload had no effect.")
+
 // AbandonmentChecker knows the client of a write.
 type AbandonmentChecker interface {
 	// CheckAbandonment returns for how long the write may still be proposed, or ErrRequestAbandoned. It may be called concurrently.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -65,6 +66,10 @@ type Body struct {
 	// Transfer, unless zero, is the content that precedes Reader. The chunks of a failed upload then stay in its attempt,
 	// so Reader must yield only verified bytes.
 	Transfer Transfer
+	// StartTime, unless zero, is the time by time.Now at which the request has reached the node.
+	StartTime time.Time
+	// MeasureUnwatched, unless nil, returns the Command.UnwatchedMillis of the next proposal, as a duration.
+	MeasureUnwatched func() time.Duration
 }
 
 // StoredContent is the whole content of a stored version.

@@ -81,7 +81,7 @@ type GapReason string
 
 // Gap reasons.
 const (
-	// GapOverflow means that the queue was full.
+	// GapOverflow means that a webhook's queue was full.
 	GapOverflow GapReason = "overflow"
 	// GapWriteOff means that an operator has written off a version whose body was lost.
 	GapWriteOff GapReason = "write-off"
@@ -107,6 +107,8 @@ type FeedEvent struct {
 	// Term, which is the cluster.Bucket.Term, and Deleted are set for a deletion in the queue of a replication.
 	Term    uint32       `cbor:"14,keyasint,omitempty"`
 	Deleted DeletedState `cbor:"15,keyasint,omitzero"`
+	// IsExcess means that the deletion has met a full queue. It does not count toward the limit that all queues share.
+	IsExcess bool `cbor:"16,keyasint,omitempty"`
 
 	// The other fields are set only for a webhook. VersionID is zero in a bucket without versioning.
 	VersionID VersionID `cbor:"7,keyasint,omitempty"`
@@ -137,13 +139,15 @@ type FeedQueue struct {
 	LastPosition uint64 `cbor:"7,keyasint,omitempty"`
 	EventCount   int64  `cbor:"8,keyasint,omitempty"`
 	EventBytes   int64  `cbor:"9,keyasint,omitempty"`
+	// ExcessBytes is the part of EventBytes in events with IsExcess.
+	ExcessBytes int64 `cbor:"18,keyasint,omitempty"`
 	// FailedCount is the number of events with IsFailed.
 	FailedCount int64 `cbor:"10,keyasint,omitempty"`
 	// Error is that of the latest delivery, while deliveries fail.
 	Error string `cbor:"11,keyasint,omitempty"`
-	// DroppedCount is the number of events that an overflow has lost. A replication loses only deletions.
+	// DroppedCount is the number of events that an overflow has lost. A replication loses none.
 	DroppedCount int64 `cbor:"12,keyasint,omitempty"`
-	// GapReason is that of the latest gap. A requested scan clears it and DroppedCount.
+	// GapReason is that of the latest gap. A requested scan clears it.
 	GapReason GapReason `cbor:"13,keyasint,omitempty"`
 	Scan      FeedScan  `cbor:"14,keyasint,omitzero"`
 	// IsFenced means that the bucket has become a replica while its replication had a backlog.

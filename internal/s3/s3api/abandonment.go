@@ -24,6 +24,8 @@ const (
 	maxBacklogWait = 2 * time.Second
 	// minInheritedAge saves a fast request the system call that tests for the end of its stream.
 	minInheritedAge = time.Millisecond
+	// overtakeMargin keeps a client's previous write from refusing its next one. With object.MaxProposalDelay it makes the 10 s.
+	overtakeMargin = time.Second
 	// proxyPassesCloseHeader is non-empty if the proxy closes the request's connection when the client closes its own.
 	proxyPassesCloseHeader = "X-Kavrel-Proxy-Passes-Close"
 )
@@ -70,6 +72,9 @@ func (c *clientConnection) hasEndOfStream() bool { return c != nil && hasPeerClo
 type requestAge struct {
 	pauses *pauseMeter
 	mutex  sync.Mutex
+	// receivedTime is the start of the request. The node may have been paused for startDelay since its arrival.
+	receivedTime time.Time
+	startDelay   time.Duration
 	// readTime is the start of the request or the end of its latest read, and readPausedDuration is from that time.
 	readTime           time.Time
 	readPausedDuration time.Duration
@@ -83,8 +88,8 @@ type requestAge struct {
 type readWindow struct {
 	byteCount           int
 	startPausedDuration time.Duration
-	// longestGap is the longest time between two reads, without pauses.
-	longestGap time.Duration
+	// longestGap is the longest time between two reads, and totalGap the sum of those times, without pauses.
+	longestGap, totalGap time.Duration
 	// waitDuration is the time within reads, without pauses.
 	waitDuration time.Duration
 }
@@ -94,7 +99,7 @@ func (a *requestAge) initialize(pauses *pauseMeter, client *clientConnection, no
 	if a.current.startPausedDuration = a.readPausedDuration; client != nil {
 		a.current.startPausedDuration, a.current.longestGap = client.startPausedDuration, client.pipelineDelay
 	}
-	a.previous = a.current
+	a.previous, a.receivedTime, a.startDelay = a.current, now, a.readPausedDuration-a.current.startPausedDuration
 }
 
 func (a *requestAge) startRead(now time.Time) {
@@ -102,7 +107,7 @@ func (a *requestAge) startRead(now time.Time) {
 	defer a.mutex.Unlock()
 	pausedDuration := a.pauses.getPausedDuration(now) - a.readPausedDuration
 	a.gap = now.Sub(a.readTime) - pausedDuration
-	a.current.longestGap = max(a.current.longestGap, a.gap)
+	a.current.longestGap, a.current.totalGap = max(a.current.longestGap, a.gap), a.current.totalGap+a.gap
 }
 
 func (a *requestAge) finishRead(now time.Time, byteCount int) {
@@ -122,6 +127,37 @@ func (a *requestAge) measureAge(now time.Time) (age, pausedDuration time.Duratio
 	defer a.mutex.Unlock()
 	readDelay := a.readPausedDuration - a.previous.startPausedDuration + max(a.previous.longestGap, a.current.longestGap)
 	return now.Sub(a.readTime) + readDelay, a.pauses.getPausedDuration(now) - a.previous.startPausedDuration
+}
+
+// measureHeldDuration returns what the age lacks if the node has held the request's end back by many short gaps.
+func (a *requestAge) measureHeldDuration() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return max(a.previous.totalGap+a.current.totalGap-max(a.previous.longestGap, a.current.longestGap), 0)
+}
+
+// estimateArrivalTime returns the time by time.Now at which the request has reached the node's socket. Only its signing
+// time tells how much of a pause on an idle connection it has waited for.
+func (r *request) estimateArrivalTime() time.Time {
+	age := &r.body.age
+	return age.receivedTime.Add(-min(age.startDelay, max(r.startTime.Sub(r.signedTime), 0)))
+}
+
+// isClosePassedOn reports whether the proxy of the request closes its connection once it notices the client's close.
+func (r *request) isClosePassedOn() bool {
+	return r.route.mayRunLong() || r.getHeader(proxyPassesCloseHeader) != ""
+}
+
+// measureUnwatched implements object.Body.MeasureUnwatched. nginx misses a close that precedes the end of its reading. To refuse
+// every old upload would fail those of waiting clients under load, so only a newer write of its key refuses one.
+func (r *request) measureUnwatched() time.Duration {
+	age, _ := r.body.age.measureAge(time.Now())
+	heldDuration := r.body.age.measureHeldDuration()
+	if age < r.getMaxAge() && heldDuration < proxyRetryTimeout {
+		// The deadline of the proposal is within the 10 s.
+		return 0
+	}
+	return max(age+heldDuration-overtakeMargin, 0)
 }
 
 // getMaxAge returns the age up to which the request is proposed although its client may have left.
@@ -146,7 +182,7 @@ func (r *request) CheckAbandonment() (time.Duration, error) {
 		return maxAge - age, nil
 	case r.http.Context().Err() != nil || r.client.hasEndOfStream():
 		return 0, object.ErrRequestAbandoned.WithMessage("The request has waited for %s, and its client has closed the connection.", age.Round(time.Millisecond))
-	case r.isProxied && (pausedDuration > maxAge || !r.route.mayRunLong() && r.getHeader(proxyPassesCloseHeader) == ""):
+	case r.isProxied && (pausedDuration > maxAge || !r.isClosePassedOn()):
 		// nginx also misses an end of stream that arrives while it waits for the node to read.
 		return 0, object.ErrRequestAbandoned.WithMessage("The request has waited for %s behind a proxy, which hides whether its client has left.", age.Round(time.Millisecond))
 	}

@@ -67,3 +67,32 @@ func TestRequestAgeHasOnlyTheDelaysThatMayHaveHeldItsEndBack(t *testing.T) {
 	readBytes(1, maxBacklogWait, 0)
 	requireAge(0)
 }
+
+func TestUploadThatTheNodeReadsSlowlyButSteadilyIsUnwatched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &request{server: &Server{disconnectTimeout: defaultDisconnectTimeout}, isProxied: true}
+		r.body.age.initialize(&r.server.pauses, nil, time.Now())
+		readSlowly := func(count int) {
+			for range count {
+				time.Sleep(time.Second)
+				r.body.age.startRead(time.Now())
+				r.body.age.finishRead(time.Now(), 1)
+			}
+		}
+		readSlowly(3)
+		require.Zero(t, r.measureUnwatched())
+		readSlowly(17)
+		require.Equal(t, 20*time.Second-overtakeMargin, r.measureUnwatched())
+	})
+}
+
+func TestArrivalPrecedesOnlyThePartOfAPauseThatFollowsTheSignature(t *testing.T) {
+	now := time.Now()
+	for signatureAge, expected := range map[time.Duration]time.Duration{-time.Hour: 0, 0: 0, 5 * time.Second: 5 * time.Second, time.Hour: time.Minute} {
+		var meter pauseMeter
+		meter.lastTick.Store(&pauseTick{now, time.Minute})
+		r := &request{startTime: now, signedTime: now.Add(-signatureAge)}
+		r.body.age.initialize(&meter, &clientConnection{}, now)
+		require.Equal(t, expected, now.Sub(r.estimateArrivalTime()))
+	}
+}

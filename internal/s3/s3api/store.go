@@ -174,7 +174,10 @@ func (r *request) runUpload(command *object.Command, body object.Body) (*object.
 	if body.SessionQuotaBytes = getOrZero(r.session).QuotaBytes; body.SessionQuotaBytes != 0 && !r.bucket.Quota.IsCounted && r.bucket.ID != 0 {
 		return nil, r.refuseAttempt(object.ErrAccessDenied.WithMessage("The session has a quota, and the bucket's usage is not counted. Run `kavrel bucket usage` once."))
 	}
-	body.BypassesQuota = r.bypassesRestriction(quotaRestriction)
+	body.BypassesQuota, body.StartTime = r.bypassesRestriction(quotaRestriction), r.estimateArrivalTime()
+	if r.isProxied && r.route.flags&isCopy == 0 && r.isClosePassedOn() {
+		body.MeasureUnwatched = r.measureUnwatched
+	}
 	r.prepareCommand(command)
 	return r.unwrapCheckedResult(r.server.backend.Upload(r.ctx, r.bucket, command, body))
 }

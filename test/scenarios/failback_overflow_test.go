@@ -10,13 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/test/knownissues"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-func TestKnownIssueFailbackPublishesADeletionThatAFullQueueDropped(t *testing.T) {
-	var violation error
+func TestFailbackSendsTheDeletionsThatExceedItsQueue(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		m := f.GetMachine(0)
 		requireAdminCall(t, m, adminapi.UpdateSettings, adminapi.Settings{MaxFeedBytes: new(int64(1 << 20))})
@@ -32,11 +29,10 @@ func TestKnownIssueFailbackPublishesADeletionThatAFullQueueDropped(t *testing.T)
 			require.Equal(t, http.StatusNoContent, f.sendToReplica(m, http.MethodDelete, "/"+target, nil).Status)
 		}
 		require.Equal(t, http.StatusNoContent, f.sendToReplica(m, http.MethodPut, "?policy", formatPublicPolicy(replicaName, "")).Status)
-		require.EqualValues(t, object.GapOverflow, requireAdminCall(t, m, adminapi.AddReplication, failbackReplication).Gap)
+		require.Empty(t, requireAdminCall(t, m, adminapi.AddReplication, failbackReplication).Gap)
 		time.Sleep(time.Minute)
-		if status := f.getAnonymousStatus(m, bucketName, "key"); status == http.StatusOK {
-			violation = fmt.Errorf("the anonymous read of the deleted version has status %d, expected 403 or 404", status)
-		}
+		require.Contains(t, f.fetchText("/bucket?policy"), "Allow")
+		require.Contains(t, []int{http.StatusForbidden, http.StatusNotFound}, f.getAnonymousStatus(m, bucketName, "key"))
+		require.NotContains(t, f.fetchText("/bucket?versions"), "<Version>")
 	})
-	knownissues.ExpectFailure(t, violation)
 }
