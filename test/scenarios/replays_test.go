@@ -80,3 +80,16 @@ func TestReplayThatItsProxySignsAgainUndoesNoNewerWrite(t *testing.T) {
 		require.Equal(t, "old", f.fetchText("/bucket/key"))
 	})
 }
+
+func TestRepeatedCopyWithASharedIDNamesItsSourceVersion(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.setVersioningStatus("Enabled")
+		f.putText("/other", "")
+		expected := f.newCall(http.MethodPut, "/bucket/source", "data").requireAttempt(1, http.StatusOK).Header.Get("X-Amz-Version-Id")
+		require.NotEmpty(t, expected)
+		call := f.newForkedCall(http.MethodPut, "/other/copy", "", "X-Amz-Copy-Source", "bucket/source")
+		for number := 1; number <= 2; number++ {
+			require.Equal(t, expected, call.requireAttempt(number, http.StatusOK).Header.Get("X-Amz-Copy-Source-Version-Id"))
+		}
+	})
+}

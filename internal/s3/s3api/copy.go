@@ -246,9 +246,12 @@ func (r *request) runCopy(commitCopy func() (*object.Result, error)) (*object.Re
 
 // describeEarlierCopy sets the headers of another attempt's result, in place of those for the source that this one has read.
 func (r *request) describeEarlierCopy(result *object.Result) error {
-	r.responseHeader.Del(sourceVersionIDHeader)
 	r.responseHeader.Del("X-Amz-Expiration")
-	r.setHeader(sourceVersionIDHeader, result.SourceVersionID.String())
+	// An equivalent result has the data and attributes of the version that this attempt has read.
+	if !result.IsEquivalent {
+		r.responseHeader.Del(sourceVersionIDHeader)
+		r.setHeader(sourceVersionIDHeader, result.SourceVersionID.String())
+	}
 	if r.route.selector != "" || len(r.bucket.LifecycleRules) == 0 {
 		return nil
 	}
