@@ -34,7 +34,7 @@ func listSiteGuards() []guard {
 		{"P8", "a tombstone refuses only the content that was deleted",
 			"internal/shard/failback.go", "operation.Version.MatchesContentDigest(hidden.DeletedDigest)", "true", namePackageTest("shard", "TestUnreplicatedDeletionRefusesNoOtherContentWithItsSequence")},
 		{"P8", "a failback keeps a version with an unreplicated lock",
-			"internal/shard/import.go", "!visible.hasUnreplicatedLock(operation.Deleted, t.getReachedUnixMilli())", "true", namePackageTest("shard", "TestFailbackDeletionKeepsOnlyAVersionWithAnUnreplicatedLock")},
+			"internal/shard/import.go", "visible.hasUnreplicatedLock(operation.Deleted, t.getReachedUnixMilli())", "false", namePackageTest("shard", "TestFailbackDeletionKeepsOnlyAVersionWithAnUnreplicatedLock")},
 		{"P8", "a loss of a paused queue is a gap",
 			"internal/shard/feed_queue.go", "// It may have lost deletions.", "queue.GapReason = \"\" //", namePackageTest("shard", "TestFailbackReportsTheLossOfItsPausedQueue")},
 		{"P8", "a late attempt changes nothing",
