@@ -78,7 +78,7 @@ func mergeReplicaRoles(m, other *cluster.Map) (effects []string) {
 			merged.Replica, merged.Term, merged.FormerSource, m.Buckets[name] = &cluster.Replica{}, theirs.Term, theirs.FormerSource, &merged
 			if theirs.GetSource() != "" {
 				// That source writes in theirs.Term, and the promotion of a bucket without a source takes no term.
-				merged.Term++
+				merged.Term += cluster.TermsPerPromotion
 			}
 			effects = append(effects, fmt.Sprintf("Bucket %q is read-only and accepts no source, because the other history has changed its role in a replication.", name))
 		}

@@ -16,7 +16,7 @@ func TestRecoveryKeepsFencesAndGrantsNoRole(t *testing.T) {
 		"lost promotion":       {replica, promoted, fenced},
 		"kept promotion":       {promoted, replica, promoted},
 		"lost demotion":        {writable, demoted, demoted},
-		"lost approval":        {writable, replica, {Term: 1, Replica: &cluster.Replica{}}},
+		"lost approval":        {writable, replica, {Term: cluster.TermsPerPromotion, Replica: &cluster.Replica{}}},
 		"kept approval":        {replica, writable, replica},
 		"lost undelete period": {writable, {UndeleteDays: 90}, {UndeleteDays: 90}},
 		"shortened period":     {writable, {UndeleteDays: 1}, writable},

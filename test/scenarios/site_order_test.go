@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 	"github.com/kavrel/kavrel/internal/s3/siteapi"
@@ -86,7 +87,7 @@ func TestPromotionOutranksASequenceAboveTheTermOfTheSource(t *testing.T) {
 		encoded := siteapi.EncodeRequest(&siteapi.Request{Source: f.getReplicaStatus(m).Source, Put: version})
 		require.Equal(t, http.StatusOK, f.sendToReplica(m, http.MethodPost, "?"+siteapi.ReplicaSelector+"="+sigv4.HashPayload(encoded), encoded).Status)
 		requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName})
-		require.EqualValues(t, term+1, f.putAndGetTerm(m, replicaName, "key"))
+		require.EqualValues(t, term+cluster.TermsPerPromotion, f.putAndGetTerm(m, replicaName, "key"))
 	})
 }
 

@@ -12,6 +12,9 @@ const (
 	MaxSourceTerm = 2048
 	// TermsPerApproval is how far one approval lets a source raise the Bucket.Term of its replica.
 	TermsPerApproval = 64
+	// TermsPerPromotion leaves room for the sequences of a source that have outgrown its term unknown to its replica,
+	// as those of a shard do with each 2,048 membership generations.
+	TermsPerPromotion = 4
 )
 
 // Remote is an S3 endpoint and an access key for it. Only the operator defines one.

@@ -56,7 +56,7 @@ func Approve(bucket *cluster.Bucket, source string, sourceTerm uint32) error {
 }
 
 // adoptTerm raises the term of a replica to sourceTerm. The term of a replica is never below that of its source,
-// which reserves each new one here first. So a promotion needs only the next.
+// which reserves each new one here first. So a promotion needs only the next few.
 func adoptTerm(bucket *cluster.Bucket, sourceTerm uint32) error {
 	term := min(sourceTerm, cluster.MaxSourceTerm)
 	if term > bucket.Replica.MaxTerm {
@@ -139,7 +139,7 @@ func Promote(bucket *cluster.Bucket) error {
 		return object.ErrInvalidRequest.WithMessage("Bucket %q is not a replica, and is writable already.", bucket.Name)
 	}
 	if source := bucket.GetSource(); source != "" {
-		bucket.FormerSource, bucket.FormerSettingDigests, bucket.Term = source, bucket.Replica.SettingDigests, bucket.Term+1
+		bucket.FormerSource, bucket.FormerSettingDigests, bucket.Term = source, bucket.Replica.SettingDigests, bucket.Term+cluster.TermsPerPromotion
 	}
 	bucket.Replica = nil
 	return nil
