@@ -188,6 +188,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A burst of bucket calls disabled the retry fence](bug-burst-of-calls-disables-the-fence.md)
 - [One wrong clock dated a bucket](bug-wrong-clock-dates-a-bucket.md)
 - [A write whose client had left long ago undid newer ones](bug-abandoned-write-undoes-newer-ones.md)
+- [An upload whose close nginx had missed undid a newer write](bug-nginx-misses-a-close.md)
+- [A wait before its body postdated a PUT](bug-wait-before-the-body-postdates-a-put.md)
 - [A retry of the SDK for PHP was a new call](bug-php-retry-is-a-new-call.md)
 - [The retry of a successful CreateBucket got 409](bug-retried-bucket-creation-gets-409.md)
 - [Write-offs erased the results of calls](bug-write-offs-erase-call-results.md)
@@ -202,6 +204,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [CreateBucket behind a proxy got 503 during a control election](bug-create-bucket-fails-during-election.md)
 - [A new call can be taken for a retry](bug-new-call-is-taken-for-a-retry.md)
 - [The rule for shared IDs refused ordinary programs](bug-shared-ids-refuse-ordinary-programs.md)
+- [An equal PUT with a shared ID kept an old date](bug-equal-put-keeps-an-old-date.md)
 - [A new call was taken for a late attempt](bug-new-call-is-taken-for-a-late-attempt.md)
 - [One fast node clock made a new call look like a late attempt](bug-fast-clock-hides-a-new-call.md)
 - [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
@@ -345,6 +348,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Deleted versions returned at a recovered replica without a gap](bug-recovered-replica-undoes-deletions.md)
 - [A failback made a private bucket public](bug-failback-undoes-restrictions.md)
 - [A failback published a version that the promoted site had deleted](bug-failback-publishes-deleted-version.md)
+- [A full queue dropped deletions, whose versions then became public](bug-full-queue-drops-deletions.md)
 - [A failback published objects that the promoted site had overwritten](bug-paused-queue-counts-as-complete.md)
 - [A replicated deletion hid another object with the same key and version ID](bug-deletion-hides-other-content.md)
 - [A failback hid a version under the first site's legal hold](bug-failback-hides-locked-version.md)

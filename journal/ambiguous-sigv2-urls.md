@@ -28,6 +28,10 @@ Refusing any two overrides would break the usual pair of a type and a file name.
 A harmless added override, and the legal-hold URL of a key with the option, have the same signature as an honest request, so no fix can refuse only them.
 Refusing an added encoding, language or expiry would refuse the honest URLs too, and leave the added type. `s3api.TestKnownIssueSigV2URLCanBecomeAnotherRequest` shows both forgeries.
 
+A later attempt looked for a trace of the signer's template, since the closing quote of `filename="NAME"` ends up in the added override. But the name `a"&response-content-type=text/plain; charset="utf-8` leaves
+both values well formed. boto3 1.43 gave that URL and the honest one with two overrides the same signature, as it did the URLs of `put_object` and `put_object_legal_hold`.
+Any server that accepts boto3's honest URL, AWS included, therefore accepts the changed one.
+
 ## Tests
 
 `s3api.TestAmbiguousSigV2URLNeedsTheOptionOfItsKey`, `clients.TestBoto3PresignsAmbiguousRequestsOnlyWithSigV4OrTheKeyOption`, `scenarios.TestSlowSigV2PutIsRefusedIfItsBucketGetsObjectLock`.

@@ -54,7 +54,7 @@ An independent test of the fix found these faults.
 
 The first row is a trade-off. nginx either hides a close or drops the request at it, and cannot be asked about the client. It also misses a close that precedes the end of its reading.
 So an upload under backpressure cannot both be bounded and succeed. For clients that read the response it now succeeds, like a part. If nginx misses their close, only a pause of the node stops the write.
-It missed 46 of 50 closes that directly followed a body of 16 MiB to a slow upstream (`process.TestKnownIssueNginxMissesACloseUnderBackpressure`).
+It missed 46 of 50 closes that directly followed a body of 16 MiB to a slow upstream. A [later fix](bug-nginx-misses-a-close.md) keeps such an upload from undoing a newer write.
 All other clients keep the bound, and their 503 still follows the storing of the chunks.
 
 | Option, judged by reading | Verdict |

@@ -14,6 +14,9 @@
 | Hide the version, and never destroy it while it is locked | Nobody can release the hold of a hidden version, and `verify` does not list one. |
 | Refuse the deletion | The queue would fail, and defer every grant, until the exchange of roles, which waits for that queue. |
 
-**Cost.** Up to 45 bytes more for the queued deletion of a version with a retention or updates. Like any `extra` version, a kept one is readable under the second site's policy.
+**Cost.** Up to 45 bytes more for the queued deletion of a version with a retention or updates.
+
+**The kept version was public.** Like any `extra` version, it was readable under the second site's later policy. The lock and the deletion were both acknowledged, and no state honors both.
+A private ACL comes closest: it overrides every grant to everyone, the lock still protects the data, and `verify` still lists the version. The deletion now sets it. Keys with their own right to read the bucket can read the version.
 
 **Test.** `shard.TestFailbackDeletionKeepsOnlyAVersionWithAnUnreplicatedLock`.

@@ -21,6 +21,6 @@ A write that only the first site has is never in that queue, because the second 
 **Cost.** A replica has one more row for each shard. A promoted bucket that is never replicated keeps the names of its deleted versions, in at most half of the feed's limit,
 and `erase-deleted` waits for them until `replication remove --failback`. An [unreplicated lock](bug-failback-hides-locked-version.md) outranks the deletion.
 
-**Still open.** A full queue drops deletions, here as in any replication, and reports the gap `overflow`. Deferring grants until `verify` would only delay that disclosure, because a replica takes no client's deletion.
+**Later.** A full queue dropped deletions, here as in any replication. It [no longer does](bug-full-queue-drops-deletions.md).
 
 **Tests.** `TestFailbackSendsTheDeletionsSinceThePromotion`, `TestOperatorDiscardsTheDeletionsOfAFailback`, `shard.TestPausedQueueRecordsOnlyRemovalsOfVersionsThatPrecedeThePromotion` and `shard.TestNewApprovalDiscardsThePausedQueue`.

@@ -15,6 +15,9 @@ So one wrong clock postdates by at most a minute.
 
 The client's signing time cannot decide instead: SDKs adopt the clock of their server.
 
+Dating only `Last-Modified` by the earlier clock would not help either. The two samples are the same whether one clock is fast or the other slow, and an early date makes a sync in the other
+direction miss the version. Only a refusal is right in both cases, and it would stop a shard for a few seconds of skew. `TestKnownIssueFastClockPostdatesAVersionWhileAVoterIsDown` shows the remainder.
+
 ## Test
 
 `TestFastClockPostdatesNoVersionAfterRestartsDuringAnAbsence`. `TestKnownIssueWrongClockStopsWritesAfterRestartsDuringAnAbsence` shows the cost.

@@ -14,13 +14,18 @@ a sequence can exceed its bucket's term after a restore from another store, or a
 - The end of a demotion takes no term. A recovery that removes a source takes the term that the promotion no longer does.
 - An approval raises the replica's own term, and the source adopts that instead of the next one.
 - An import sends its term to the replica first, and fails if it cannot. `PutBucketReplication` sends the settings before it commits, as `replication add` does.
-- A replica takes the term of each sequence that it stores. A sequence that outgrows its term only during the outage is not covered.
+- A replica takes the term of each sequence that it stores.
+- A promotion takes four terms, for a sequence that outgrows its term during the outage. That covers 6,144 membership generations, or a shard that is lost and recreated after up to 30 moves.
 
 | Option | Verdict |
 |---|---|
 | A promotion skips all 64 terms of an approval | It leaves 32 promotions, and an import can jump further. |
+| The source refuses a write above its reserved term | The second site's outage would then stop a recreated shard. |
+| The failback renumbers the first site's version | Its acknowledged version ID would end. |
 | The source reserves the replica's term plus one at a new incarnation | Each failure between the reservation and the commit would use another term. |
 
-**Cost.** An import from a Kavrel cluster with an equal or higher term needs the replica.
+**Cost.** An import from a Kavrel cluster with an equal or higher term needs the replica. A failover with its failback takes ten terms instead of four, so a bucket has about 200.
 
-**Tests.** `TestPromotionOutranksEachTermOfTheSource` and `TestPromotionOutranksASequenceAboveTheTermOfTheSource`.
+**Still open.** A recreated shard takes 256 generations for each of its moves, so one with more moves can pass the four terms (`shard.TestKnownIssueWriteOfARecreatedShardOutranksThePromotedSite`).
+
+**Tests.** `TestPromotionOutranksEachTermOfTheSource`, `shard.TestPromotionOutranksASequenceThatOutgrowsItsTermDuringTheOutage` and `TestPromotionOutranksASequenceAboveTheTermOfTheSource`.

@@ -30,6 +30,7 @@ A revocation commits once in every shard, as a change of a bucket's settings doe
 ## What no fix can change
 
 A shard whose majority is cut off from every node with the revocation sees the same as in an outage of the control group, during which it must serve. `key revoke` names its nodes.
+Likewise, a recovery sees the same state whether or not the lost nodes had revoked a key. `TestKnownIssueShardThatIsCutOffAcceptsARevokedKey` and `TestKnownIssueRecoveryBringsBackARevokedKey` show both.
 
 ## Tests
 

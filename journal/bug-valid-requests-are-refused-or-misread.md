@@ -10,7 +10,7 @@ Independent tests of the clients and a reading of the limits found these. Each t
 | A presigned PUT of the JavaScript SDK v2 with an ACL, metadata or tags got 403 from a browser. | That SDK signs each as a header and as a parameter, and the verification preceded the hoisting. | A signed header that is absent is taken from the query first. The signature covers that value twice. |
 | `x-amz-checksum-crc32=AAAAAA==` in a URL was always ignored. | The JavaScript SDK 3 adds it to every presigned upload. | It is ignored only beside `x-amz-sdk-checksum-algorithm=CRC32`, which that SDK adds too. |
 | A pipelined upload stored `Pragma: no-cache` as `Cache-Control`. | net/http adds that header, and the scan of the raw header misses what it has read ahead. | Such an upload gets 503 and a closed connection, so its retry is scanned. |
-| The repeated result of a copy lacked `x-amz-copy-source-version-id` and `x-amz-expiration`. | The call's record had neither. | From cluster version 5 it has the source's version. The expiry is read from the copy. |
+| The repeated result of a copy lacked `x-amz-copy-source-version-id` and `x-amz-expiration`. | The call's record had neither. | From cluster version 5 it has the source's version. The expiry is read from the copy. A call with a shared ID names the version that its own attempt has read, which has the same data. |
 
 Calls with a shared ID still get no source version, since two of them may have read different ones.
 A signer that names both checksum parameters on purpose makes the SDK's URL byte for byte, so no fix can verify that one.

@@ -23,7 +23,7 @@ A write in the very second of the start is common, as in a script that overwrite
 Version 4 no longer records dates in the 16 newest uploads of a key, which saves a seek in each overwrite and delete. That code stays only for entries of version 3.
 
 A PUT's start is its commit minus a duration from the gateway. At first that ended with the body, so a PUT that then waited 6 s for a quorum was dated 6 s late.
-Each attempt to propose now measures it again (`scenarios.TestPutThatWaitsForItsShardIsDatedAtItsStart`). A wait before the body is read, or inside the last attempt, still makes the date later.
+Each attempt to propose now measures it again (`scenarios.TestPutThatWaitsForItsShardIsDatedAtItsStart`). It [starts at the request's arrival](bug-wait-before-the-body-postdates-a-put.md). A wait inside the last attempt still makes the date later.
 
 ## Cost and limits
 
