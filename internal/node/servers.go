@@ -17,7 +17,8 @@ import (
 const adminIdleTimeout = time.Minute
 
 // memoryPerS3Connection lowers the connection limit of a small node, whose budgets do not count connections.
-const memoryPerS3Connection = 64 << 10
+// One with a request in progress takes about 45 KiB, and twice that with TLS.
+const memoryPerS3Connection = 128 << 10
 
 // removalAnswerTimeout is how long a removed node lets its admin requests finish.
 const removalAnswerTimeout = 3 * time.Second
@@ -32,11 +33,15 @@ func (n *Node) startServers() error {
 func (n *Node) startS3Server() (err error) {
 	config := n.config
 	n.registerAuditMetrics()
+	connectionCount := int(config.MemoryBytes / memoryPerS3Connection)
+	if config.TLSCertificateFile != "" {
+		connectionCount /= 2
+	}
 	n.s3, err = s3api.NewServer(s3api.Config{
 		PrepareReplication: n.Feed.PrepareReplication,
 		Backend:            n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock, WaitForTime: n.clock.WaitForTime,
 		CheckMap: n.Control.CheckRequest, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
-		MaxConnections: min(int(config.MemoryBytes/memoryPerS3Connection), cmp.Or(config.MaxS3Connections, s3api.DefaultMaxConnections)),
+		MaxConnections: min(connectionCount, cmp.Or(config.MaxS3Connections, s3api.DefaultMaxConnections)),
 		TrustedProxies: config.TrustedProxies, AuditLog: config.AuditLog,
 		DocumentMemoryBytes: n.getMemoryShare(documentMemoryPercent),
 		Logger:              config.Logger, Registerer: n.activity,
