@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
@@ -19,6 +20,8 @@ const (
 	// unreservedBytes is what a download holds while the window memory is full. It is comparable to the other memory
 	// of a connection, and is not counted.
 	unreservedBytes = 8 << 10
+	// pauseTimeout is the duration of a write after which a download releases all content but the piece that it writes.
+	pauseTimeout = time.Minute
 )
 
 // download sends the selected bytes of one pinned version.
@@ -34,6 +37,9 @@ type download struct {
 	// latestRead, which has no pieces, is the result of the latest read of latestChunk.
 	latestChunk chunk.ID
 	latestRead  readResult
+	// pauseTimer, unless nil, runs releaseLaterPieces and then signals released.
+	pauseTimer *time.Timer
+	released   chan struct{}
 }
 
 // heldWindow is content that a download holds or is fetching.
@@ -54,7 +60,7 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	}
 	d := &download{gateway: g, target: shardclient.SelectKey(bucket, query.Key), isAdmitted: true}
 	defer d.endAdmission()
-	defer d.releaseWindows()
+	defer d.releaseWindows(0)
 	query.BucketRevision = bucket.Revision
 	startTime := g.shards.GetUptime()
 	result, err := g.lookUpVersion(ctx, d.target, query, d)
@@ -132,13 +138,14 @@ func (w *heldWindow) keepRange(start, end int64) {
 	w.start, w.end = start, end
 }
 
-// releaseWindows waits for the prefetches, whose context has ended.
-func (d *download) releaseWindows() {
-	for _, w := range d.windows {
+// releaseWindows removes the windows from firstIndex on. It waits for their prefetches.
+func (d *download) releaseWindows(firstIndex int) {
+	for _, w := range d.windows[firstIndex:] {
 		_ = w.waitForContent()
 		buffer.ReleaseAll(w.pieces)
 		d.gateway.windowMemory.release(w.reservedBytes)
 	}
+	d.windows = slices.Delete(d.windows, firstIndex, len(d.windows))
 }
 
 func (d *download) sendExtents(ctx context.Context, extents []object.Extent) error {
@@ -259,7 +266,7 @@ func (d *download) sendWindow(w *heldWindow) error {
 	for len(w.pieces) > 0 {
 		piece, size := w.pieces[0], w.pieces[0].Len()
 		data := piece.Bytes()[d.offset-w.start : min(int64(size), d.end-w.start)]
-		count, err := d.writer.Write(data)
+		count, err := d.writePiece(data)
 		if d.offset += int64(count); err != nil {
 			return err
 		}
@@ -272,4 +279,38 @@ func (d *download) sendWindow(w *heldWindow) error {
 		w.start, w.reservedBytes = w.start+int64(size), w.reservedBytes-releasedBytes
 	}
 	return nil
+}
+
+// writePiece writes data, which is from the first piece of the first window. If the client pauses, it releases the others.
+func (d *download) writePiece(data []byte) (int, error) {
+	switch {
+	case len(d.windows) == 1 && len(d.windows[0].pieces) == 1:
+		return d.writer.Write(data)
+	case d.pauseTimer == nil:
+		d.released = make(chan struct{})
+		d.pauseTimer = time.AfterFunc(pauseTimeout, func() {
+			d.releaseLaterPieces()
+			d.released <- struct{}{}
+		})
+	default:
+		d.pauseTimer.Reset(pauseTimeout)
+	}
+	defer func() {
+		if !d.pauseTimer.Stop() {
+			<-d.released
+		}
+	}()
+	return d.writer.Write(data)
+}
+
+// releaseLaterPieces keeps only the first piece of the first window. The download reads the others again.
+func (d *download) releaseLaterPieces() {
+	w := d.windows[0]
+	if len(w.pieces) > 1 {
+		size := w.pieces[0].Len()
+		buffer.ReleaseAll(w.pieces[1:])
+		d.gateway.windowMemory.release(w.reservedBytes - size)
+		w.pieces, w.end, w.reservedBytes = slices.Delete(w.pieces, 1, len(w.pieces)), w.start+int64(size), size
+	}
+	d.releaseWindows(1)
 }

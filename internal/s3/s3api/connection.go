@@ -20,6 +20,8 @@ import (
 const (
 	// maxWriteBytes per stallTimeout is the slowest download that is not taken for a stalled one.
 	maxWriteBytes = 256 << 10
+	// maxWriteTimeout bounds the time that earlier bytes add to the timeout of a write. It is the send_timeout of deploy/nginx.conf.
+	maxWriteTimeout = 10 * time.Minute
 	// maxDiscardBytes and discardTimeout bound the reading of a refused upload. They cover the default part sizes
 	// of common clients.
 	maxDiscardBytes = 32 << 20
@@ -33,9 +35,10 @@ const (
 
 // connectionReader reads the raw request body under stallTimeout and turns transport failures into S3 errors.
 type connectionReader struct {
-	writer    http.ResponseWriter
-	request   *http.Request
-	transfers *transferTracker
+	writer     http.ResponseWriter
+	request    *http.Request
+	transfers  *transferTracker
+	clientWait *clientWait
 	// awaitsContinue is true while the client holds its body back for "100 Continue", which the first read sends.
 	awaitsContinue bool
 	refreshTime    time.Time
@@ -77,7 +80,9 @@ func (c *connectionReader) Read(destination []byte) (int, error) {
 	}
 	c.awaitsContinue = false
 	c.age.startRead(now)
+	c.clientWait.begin(now)
 	count, err := c.transfers.trackIO(c.request.Body.Read, destination)
+	c.clientWait.finish()
 	c.age.finishRead(time.Now(), count)
 	c.byteCount += int64(count)
 	switch {
@@ -157,6 +162,7 @@ func (r *request) removeImpliedCacheControl() error {
 type response struct {
 	writer          http.ResponseWriter
 	transfers       *transferTracker
+	clientWait      clientWait
 	responseHeader  http.Header
 	isHeaderWritten bool
 	// status is the argument of writeStatus, or zero.
@@ -166,6 +172,8 @@ type response struct {
 	// isKeptAlive means that startKeepAlive has sent the status 200 and the XML declaration.
 	isKeptAlive   bool
 	sentByteCount int64
+	// drainTime is when a client at the lowest allowed rate has read all that was sent.
+	drainTime time.Time
 	// headerValues backs the value slices of responseHeader.
 	headerValues     [8]string
 	headerValueCount int
@@ -188,9 +196,19 @@ func (r *response) setNumberHeader(name string, value int64) {
 	r.setHeader(name, strconv.FormatInt(value, 10))
 }
 
+// refreshWriteDeadline starts stallTimeout at drainTime. The buffers of a client or proxy take megabytes at once, and then
+// nothing until much of that has been read.
 func (r *response) refreshWriteDeadline() {
 	// This fails only on a closed connection, which the next write reports.
-	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(stallTimeout))
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(r.advanceDrainTime(0).Add(stallTimeout))
+}
+
+// advanceDrainTime adds the time for byteCount bytes to drainTime, and returns it.
+func (r *response) advanceDrainTime(byteCount int) time.Time {
+	now := time.Now()
+	remaining := max(r.drainTime.Sub(now), 0) + stallTimeout*time.Duration(byteCount)/maxWriteBytes
+	r.drainTime = now.Add(min(remaining, maxWriteTimeout-stallTimeout))
+	return r.drainTime
 }
 
 // writeStatus sends the response header. Its result is always nil, for use in a handler's return statement.
@@ -211,9 +229,12 @@ func (r *response) writeBody(data []byte) (int, error) {
 		if r.announcer != nil {
 			r.announcer.AnnounceBytes(len(piece))
 		}
+		r.clientWait.begin(time.Now())
 		count, err := r.transfers.trackIO(r.writer.Write, piece)
+		r.clientWait.finish()
 		offset += count
 		r.sentByteCount += int64(count)
+		r.advanceDrainTime(count)
 		if err != nil {
 			return offset, errClientDisconnected.WithMessage("Write the response: %v.", err)
 		}

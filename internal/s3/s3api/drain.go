@@ -39,7 +39,7 @@ func (t *transferTracker) trackIO(operation func([]byte) (int, error), buffer []
 }
 
 // WatchTransfers returns a function that reports whether any request has read from its client, written to it or
-// waited for either since the previous call. stallTimeout bounds such a wait.
+// waited for either since the previous call. maxWriteTimeout bounds such a wait.
 func (s *Server) WatchTransfers() (hasTransferred func() bool) {
 	finishedCount := s.transfers.finishedCount.Load()
 	return func() bool {

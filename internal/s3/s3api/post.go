@@ -24,6 +24,46 @@ import (
 // maxFormFieldBytes bounds what is read of a form before its signature is known.
 const maxFormFieldBytes = 64 << 10
 
+// unreservedFormBytes is smallDocumentBytes of fields and the read-ahead of package multipart.
+const unreservedFormBytes = smallDocumentBytes + 4<<10
+
+// fieldReader reserves document memory for a form's fields as they arrive.
+type fieldReader struct {
+	request   *request
+	byteCount int
+	// isAtFile means that further bytes are not fields.
+	isAtFile bool
+}
+
+func (f *fieldReader) Read(buffer []byte) (int, error) {
+	if !f.isAtFile {
+		if err := f.reserveMemory(f.byteCount); err != nil {
+			return 0, err
+		}
+	}
+	count, err := f.request.body.Read(buffer)
+	f.byteCount += count
+	return count, err
+}
+
+// reserveMemory covers the growth of the buffers too.
+func (f *fieldReader) reserveMemory(fieldBytes int) error {
+	if fieldBytes <= unreservedFormBytes {
+		return nil
+	}
+	return f.request.reserveDocumentMemory(2 * fieldBytes)
+}
+
+// finishFields reserves the memory of fields, which the request keeps during its upload.
+func (f *fieldReader) finishFields(fields http.Header) error {
+	size := 0
+	for name, values := range fields {
+		size += len(name) + len(values[0])
+	}
+	f.isAtFile = true
+	return f.reserveMemory(size)
+}
+
 // backslashEscaper keeps package mime from dropping a backslash of a file name. Browsers send it unescaped, and other
 // clients escape only a backslash or a quote.
 var backslashEscaper = strings.NewReplacer(`\\`, `\\`, `\"`, `\"`, `\`, `\\`)
@@ -124,11 +164,12 @@ func (f *form) Read(buffer []byte) (int, error) {
 }
 
 func postObject(r *request) error {
-	upload, err := readForm(r.getHeader("Content-Type"), &r.body)
+	body := &fieldReader{request: r}
+	upload, err := readForm(r.getHeader("Content-Type"), body)
 	if err != nil {
 		return err
 	}
-	if err := upload.expandFileName(); err != nil {
+	if err := cmp.Or(upload.expandFileName(), body.finishFields(upload.fields)); err != nil {
 		return err
 	}
 	fields := upload.fields

@@ -47,6 +47,8 @@ type request struct {
 	documentMD5 [md5.Size]byte
 	// reservedBytes and encodingBytes are the request's parts of Server.documentMemory and Server.encodingMemory.
 	reservedBytes, encodingBytes int64
+	// connection is set with the first reservedBytes, for an eviction.
+	connection net.Conn
 
 	bucketName    string
 	key           string
@@ -106,6 +108,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 		release := r.delayCancellation()
 		defer release()
 	}
+	r.clientWait.origin, r.body.clientWait = receivedTime, &r.clientWait
 	r.body.initialize(writer, httpRequest, &s.transfers)
 	r.setHeader("X-Amz-Request-Id", r.id)
 	if s.isKeepAliveDisabled.Load() {

@@ -99,7 +99,7 @@ type Server struct {
 	router            router
 	verifier          sigv4.Verifier
 	documents         partialDocuments
-	documentMemory    documentMemory
+	documentMemory    *documentMemory
 	encodingMemory    *semaphore.Weighted
 	trustedProxies    []netip.Prefix
 	policies          *policy.Cache
@@ -145,7 +145,7 @@ func NewServer(config Config) (*Server, error) {
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		logLimiter:         rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
 		router:             newRouter(),
-		documentMemory:     documentMemory{freeBytes: max(config.DocumentMemoryBytes, minDocumentMemoryBytes), bytesByKeyID: map[string]int64{}},
+		documentMemory:     newDocumentMemory(max(config.DocumentMemoryBytes, minDocumentMemoryBytes)),
 		encodingMemory:     semaphore.NewWeighted(max(config.DocumentMemoryBytes, minDocumentMemoryBytes)),
 		connections:        newConnectionTracker(),
 		trustedProxies:     config.TrustedProxies,
