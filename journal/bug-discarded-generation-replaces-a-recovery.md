@@ -15,7 +15,10 @@ the ID of a member, because two histories can assign the same one.
 |---|---|
 | Skip more generations | It only moves the limit, and `chooseNewVoter` allows for fewer than 256 per placement version. |
 
-**Cost and limit.** None in one history. `status` and the gateways still rank memberships by generation. They could prefer a discarded replica with a higher one on
-a node that was absent from the recovery and was not removed. That was not tested.
+**Cost and limit.** None in one history. `status` and the gateways still rank memberships by generation. They preferred a discarded replica with a higher one on
+a node that was absent from the recovery and was not removed, as a later test of `status` showed.
+
+**Second fix.** A recovery starts above 256 generations for each placement version, as a recreated group already did. The map counts the moves that the survivor missed, so this is a bound and not a larger guess.
+It does not cover moves that the recovered map has lost too. `health.TestRecoveredMembershipOutranksThatOfAnAbsentFormerMember` is its test.
 
 **Tests.** `TestRemovedVotersWithALaterGenerationDoNotReplaceTheRecoveredGroup` and `TestRecoveredReplicaDropsASnapshotOfTheDiscardedHistoryFromAMember`.

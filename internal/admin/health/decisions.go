@@ -193,8 +193,13 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 	return nil
 }
 
+// One placement version causes far fewer membership changes than generationsPerPlacement, forced ones included.
+const generationsPerPlacement = 256
+
+// computeRecoveryFloor also covers the generations of absent former members, which status and the gateways would otherwise prefer.
 func (g *Group) computeRecoveryFloor() multiraft.RecoveryFloor {
-	floor := multiraft.RecoveryFloor{Generation: g.Membership.Generation}
+	placedGeneration := min(uint64(uint32(g.Placement.Version))*generationsPerPlacement, cluster.MaxGeneration/2)
+	floor := multiraft.RecoveryFloor{Generation: max(g.Membership.Generation, uint32(placedGeneration))}
 	for _, report := range g.reports {
 		floor.Term = max(floor.Term, report.LastEntry.Term)
 	}
@@ -229,8 +234,6 @@ func (o *Observation) listNewHosts() (nodes []cluster.NodeID) {
 // chooseNewVoter returns the replica with which a group without a survivor starts again. Its generation exceeds
 // all that the group has had, so gateways adopt its membership and any former member that returns is destroyed.
 func (g *Group) chooseNewVoter(hosts []cluster.NodeID, source *multiraft.QuarantinedReplica) (cluster.ReplicaID, error) {
-	// One placement version causes far fewer membership changes than this, forced ones included.
-	const generationsPerPlacement = 256
 	if len(hosts) == 0 {
 		return 0, fmt.Errorf("no storage node answers, so group %s cannot be recreated; create a new cluster and import an export", g.ID)
 	}

@@ -82,3 +82,20 @@ func TestRecoveryNamesAVoterThatTheSurvivorDoesNotKnow(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"node2", "node4"}, recovery.LostNodes)
 }
+
+// The survivor has missed twelve moves. A former member of the eleventh was absent from the recovery, and returns afterwards.
+func TestRecoveredMembershipOutranksThatOfAnAbsentFormerMember(t *testing.T) {
+	const moveCount, generationsPerMove = 12, 4
+	f := newFixture(7, 1)
+	f.Map.Shards[0].Version = moveCount
+	f.silence(transport.ErrUnreachable, 2, 3)
+	f.modify(loseQuorum, 1)
+	recovery, err := f.PlanRecovery()
+	require.NoError(t, err)
+	f.modify(func(report *replica.Report) {
+		report.Membership = cluster.Membership{Generation: recovery.Floors[0].Generation + 1, Voters: []cluster.ReplicaID{report.ID}}
+	}, 1)
+	former := cluster.NewReplicaID(4, (moveCount-1)*generationsPerMove)
+	f.addReport(replica.Report{ID: former, Membership: cluster.Membership{Generation: former.Generation() + 2, Voters: []cluster.ReplicaID{former}}})
+	require.Equal(t, []cluster.ReplicaID{recovery.Survivors[0]}, f.GetGroup(0).Membership.Voters)
+}
