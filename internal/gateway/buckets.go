@@ -46,7 +46,9 @@ func (g *Gateway) commitBucketUpdate(ctx context.Context, request *object.Bucket
 	})
 	// The map has the change, whichever attempt of the call made it.
 	if bucket := g.GetMap().Buckets[name]; err == nil && bucket != nil {
-		err = g.deliverSettings(ctx, bucket)
+		if err = g.deliverSettings(ctx, bucket); errors.Is(err, object.ErrServiceUnavailable) {
+			return object.ErrServiceUnavailable.WithMessage("The change is recorded, and is completed without a retry once every shard is available: %v", err)
+		}
 	}
 	return convertControlError(err)
 }
