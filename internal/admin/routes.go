@@ -154,6 +154,9 @@ func addRoute[Request, Response any](r router, operation adminapi.Operation[Requ
 			defer cancel()
 		}
 		response, err := method(ctx, request)
+		if errors.Is(err, control.ErrUnavailable) {
+			err = r.server.explainControlOutage(httpRequest.Context(), err)
+		}
 		if kind.isChange() || kind == kindSecretRead {
 			r.server.logChange(httpRequest, accessKey, request, response, err)
 		}

@@ -34,7 +34,10 @@ func TestWaitAfterAPowerLossNamesItsCommand(t *testing.T) {
 		require.True(t, slices.ContainsFunc(requireAdminCall(t, a, adminapi.GetStatus, adminapi.Empty{}).Problems, func(problem adminapi.Problem) bool {
 			return problem.Code == "startup_check" && strings.Contains(problem.Action, command)
 		}))
-		_, err := simcluster.CallAdmin(t.Context(), a, adminapi.RemoveNode, &adminapi.RemoveRequest{Node: c.Name})
+		// `kavrel node remove` begins with this call, which needs the control group.
+		_, err := simcluster.CallAdmin(t.Context(), a, adminapi.GetDrainProgress, &adminapi.NodeRequest{Node: c.Name})
+		require.ErrorContains(t, err, command)
+		_, err = simcluster.CallAdmin(t.Context(), a, adminapi.RemoveNode, &adminapi.RemoveRequest{Node: c.Name})
 		require.ErrorContains(t, err, command)
 		require.NotContains(t, err.Error(), "wait until")
 		requireAdminCall(t, a, adminapi.SkipNode, adminapi.NodeRequest{Node: c.Name})

@@ -119,6 +119,14 @@ func (g *Group) findAbsentAwaitedNode() cluster.NodeID {
 	return 0
 }
 
+// GetAwaitedNodeName returns the name of findAbsentAwaitedNode, or "".
+func (g *Group) GetAwaitedNodeName() string {
+	if node := g.findAbsentAwaitedNode(); node != 0 {
+		return g.observation.getName(node)
+	}
+	return ""
+}
+
 // CheckRemoval returns an error if a group needs node for its majority, or if node may have the last copy of a body.
 // It uses the voters that the replicas report, because the map does not say when the target of a move begins to vote.
 func (o *Observation) CheckRemoval(node cluster.NodeID) error {
