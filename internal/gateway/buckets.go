@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,9 @@ import (
 
 // maxDeliveryCount bounds how often concurrent changes of a bucket restart the delivery of its settings.
 const maxDeliveryCount = 8
+
+// deliveryWaitTimeout is how long the write of an object waits for other shards than its own to get a change of its bucket.
+const deliveryWaitTimeout = time.Second
 
 // CreateBucket creates a bucket like template. It implements s3api.Backend.
 func (g *Gateway) CreateBucket(ctx context.Context, request *object.BucketRequest, template *cluster.Bucket) error {
@@ -46,6 +50,9 @@ func (g *Gateway) commitBucketUpdate(ctx context.Context, request *object.Bucket
 	})
 	// The map has the change, whichever attempt of the call made it.
 	if bucket := g.GetMap().Buckets[name]; err == nil && bucket != nil {
+		if request != nil && request.ObjectKey != "" {
+			return convertControlError(g.deliverSettingsForKey(ctx, bucket, request.ObjectKey))
+		}
 		if err = g.deliverSettings(ctx, bucket); errors.Is(err, object.ErrServiceUnavailable) {
 			return object.ErrServiceUnavailable.WithMessage("The change is recorded, and is completed without a retry once every shard is available: %v", err)
 		}
@@ -166,6 +173,34 @@ func (g *Gateway) deliverSettings(ctx context.Context, bucket *cluster.Bucket) e
 	return nil
 }
 
+// deliverSettingsForKey waits for deliverSettings at most deliveryWaitTimeout, and then only for the shard of key.
+// The delivery continues, and the resumer finishes it after a failure.
+func (g *Gateway) deliverSettingsForKey(ctx context.Context, bucket *cluster.Bucket, key string) error {
+	delivered := make(chan error, 1)
+	g.tasks.Go(func() {
+		deliveryCtx, cancel := context.WithTimeout(g.tasks.Context(), resumeTimeout)
+		defer cancel()
+		delivered <- g.deliverSettings(deliveryCtx, bucket)
+	})
+	select {
+	case err := <-delivered:
+		if err == nil {
+			return nil
+		}
+	case <-time.After(deliveryWaitTimeout):
+	case <-ctx.Done():
+	}
+	clusterMap := g.GetMap()
+	target := shardclient.SelectRange(clusterMap, clusterMap.LocatePosition(bucket.ComputePosition(key)))
+	return g.proposeOnParts(ctx, target, object.Command{Bucket: object.NewBucketState(bucket), SyncBucket: object.NewSyncBucket(bucket)})
+}
+
+func (g *Gateway) proposeOnParts(ctx context.Context, target shardclient.Target, template object.Command) error {
+	return g.shards.RunOnParts(target, func(part shardclient.Target) error {
+		return getResultError(g.shards.ProposeCommand(ctx, part, new(template)))
+	})
+}
+
 // broadcastCommand commits an idempotent command on every shard and returns the first error.
 // An unseal continues after an error, so that one unavailable shard leaves no other shard sealed.
 func (g *Gateway) broadcastCommand(ctx context.Context, bucket *cluster.Bucket, template object.Command) error {
@@ -178,9 +213,7 @@ func (g *Gateway) broadcastCommand(ctx context.Context, bucket *cluster.Bucket, 
 			break
 		}
 		group.Go(func() error {
-			if err := g.shards.RunOnParts(target, func(part shardclient.Target) error {
-				return getResultError(g.shards.ProposeCommand(ctx, part, new(template)))
-			}); err != nil {
+			if err := g.proposeOnParts(ctx, target, template); err != nil {
 				isAborted.Store(template.UnsealBucket == nil)
 				return fmt.Errorf("update bucket %q in shard %s: %w", bucket.Name, g.shards.Resolve(target).GetShard(), err)
 			}

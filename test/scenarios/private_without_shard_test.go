@@ -11,18 +11,23 @@ import (
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-// makePrivateWithoutAShard publishes the bucket, kills two voters of one shard, and returns the answer to making the bucket private.
-func (f *fixture) makePrivateWithoutAShard() (response simcluster.Response, killed []*machine) {
-	f.putObjects(f.GetMachine(0), 16)
-	f.setBucketACL(f.GetMachine(0), "public-read-objects")
-	voters := f.listVoters(onlyShard)
-	killed = voters[:2]
+// killShardMajority kills two voters of onlyShard, which the control group can spare.
+func (f *fixture) killShardMajority() (killed []*machine, survivor *machine) {
 	require.Len(f.t, f.listVoters(cluster.ControlGroup), 5)
-	for _, m := range killed {
+	voters := f.listVoters(onlyShard)
+	for _, m := range voters[:2] {
 		m.Kill()
 	}
 	time.Sleep(5 * time.Second)
-	answer, err := voters[2].SendS3Request(f.t.Context(), simcluster.Request{Method: http.MethodPut, Target: "/bucket?acl", Header: http.Header{"X-Amz-Acl": {"private"}}})
+	return voters[:2], voters[2]
+}
+
+// makePrivateWithoutAShard publishes the bucket, and returns the answer to making it private after killShardMajority.
+func (f *fixture) makePrivateWithoutAShard() (response simcluster.Response, killed []*machine) {
+	f.putObjects(f.GetMachine(0), 16)
+	f.setBucketACL(f.GetMachine(0), "public-read-objects")
+	killed, survivor := f.killShardMajority()
+	answer, err := survivor.SendS3Request(f.t.Context(), simcluster.Request{Method: http.MethodPut, Target: "/bucket?acl", Header: http.Header{"X-Amz-Acl": {"private"}}})
 	require.NoError(f.t, err)
 	return *answer, killed
 }
@@ -42,5 +47,25 @@ func TestBucketBecomesPrivateOnRunningNodesWhileAShardIsUnavailable(t *testing.T
 		f.startMachines(killed...)
 		f.waitUntil("the change is delivered", time.Minute, func() bool { return !f.GetMap().Buckets[bucketName].NeedsDelivery() })
 		requirePrivate()
+	})
+}
+
+func TestFirstPublicUploadNeedsNoOtherShard(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 7, ShardCount: 7}, func(t *testing.T, f *fixture) {
+		killed, gateway := f.killShardMajority()
+		index := 0
+		for send(gateway, http.MethodPut, formatKey(index), nil).Status != http.StatusOK {
+			index++
+			require.Less(t, index, 16, "keys that were tried")
+		}
+		key := formatKey(index)
+		response, err := gateway.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodPut, Target: "/bucket/" + key, Header: http.Header{"X-Amz-Acl": {"public-read"}}})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, response.Status, "%s", response.Body)
+		for _, m := range f.ListRunningMachines() {
+			require.Equal(t, http.StatusOK, f.getAnonymousStatus(m, bucketName, key))
+		}
+		f.startMachines(killed...)
+		f.waitUntil("the change is delivered", 2*time.Minute, func() bool { return !f.GetMap().Buckets[bucketName].NeedsDelivery() })
 	})
 }

@@ -63,6 +63,8 @@ type BucketRequest struct {
 	Caller Caller
 	// Authorizer, unless nil, decides a deletion again under each record of the bucket at which that may begin.
 	Authorizer Authorizer
+	// ObjectKey, unless empty, is the key for whose write an update is made. That update succeeds once the key's shard has it.
+	ObjectKey string
 }
 
 // GetCall accepts a nil r.

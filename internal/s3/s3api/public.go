@@ -66,7 +66,9 @@ func (r *request) preparePublicRead() error {
 	if err := r.confirmAccessKey(); err != nil {
 		return err
 	}
-	err := r.server.backend.UpdateBucket(r.ctx, r.newBucketRequest(nil), r.bucketName, func(bucket *cluster.Bucket) error {
+	request := r.newBucketRequest(nil)
+	request.ObjectKey = r.key
+	err := r.server.backend.UpdateBucket(r.ctx, request, r.bucketName, func(bucket *cluster.Bucket) error {
 		if bucket.HasPublicObjects {
 			return errBucketUnchanged
 		}
