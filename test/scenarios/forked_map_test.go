@@ -259,30 +259,35 @@ func TestRecoveryOfADivergedGroupKeepsARevocationOfTheOtherHistory(t *testing.T)
 	}
 }
 
+// relayRemovedMap makes the map of a removed node reach the restored voters through relay, which has missed the removal.
+func (f *fixture) relayRemovedMap() (removed, relay *machine, restored []*machine) {
+	removed, restored = f.GetMachine(0), f.ListMachines()[1:]
+	relay = f.addOutsider()
+	relay.Kill()
+	restoreMachines := f.captureImages(restored...)
+	f.writeHistory(removed, "lost", 60, 0)
+	removed.Stop()
+	restoreMachines()
+	restored = append(restored, f.AddMachine())
+	f.startMachines(restored[2])
+	time.Sleep(10 * time.Second)
+	require.NoError(f.t, restored[0].GetNode().Control.RemoveNode(f.t.Context(), removed.String(), true))
+	f.writeHistory(restored[0], "restored", 0, 1)
+	time.Sleep(time.Minute)
+	for _, m := range restored {
+		m.Kill()
+	}
+	f.startMachines(removed, relay)
+	time.Sleep(20 * time.Second)
+	require.Contains(f.t, relay.GetNode().Control.GetMap().Buckets, "lost")
+	f.startMachines(restored...)
+	time.Sleep(30 * time.Second)
+	return removed, relay, restored
+}
+
 func TestRecoveryAfterARelayedMapKeepsTheRemoval(t *testing.T) {
 	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
-		removed, restored := f.GetMachine(0), f.ListMachines()[1:]
-		relay := f.addOutsider()
-		relay.Kill()
-		restoreMachines := f.captureImages(restored...)
-		f.writeHistory(removed, "lost", 60, 0)
-		removed.Stop()
-		restoreMachines()
-		restored = append(restored, f.AddMachine())
-		f.startMachines(restored[2])
-		time.Sleep(10 * time.Second)
-		require.NoError(t, restored[0].GetNode().Control.RemoveNode(t.Context(), removed.String(), true))
-		f.writeHistory(restored[0], "restored", 0, 1)
-		time.Sleep(time.Minute)
-		for _, m := range restored {
-			m.Kill()
-		}
-		f.startMachines(removed, relay)
-		time.Sleep(20 * time.Second)
-		require.Contains(t, relay.GetNode().Control.GetMap().Buckets, "lost")
-		f.startMachines(restored...)
-		time.Sleep(30 * time.Second)
-
+		removed, relay, restored := f.relayRemovedMap()
 		require.Len(t, requireAdminCall(t, restored[0], adminapi.Recover, adminapi.RecoverRequest{}).DiscardedMaps, 1)
 		time.Sleep(30 * time.Second)
 		require.Nil(t, f.GetMap().FindNode(removed.Name))
