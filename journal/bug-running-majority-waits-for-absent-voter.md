@@ -1,6 +1,6 @@
 # A running majority waits for the absent voter
 
-**Found by** code review (the reboot) and an independent stress test (the clean stop). **Neither is fixed:** each wait is the
+**Found by** code review (the reboot) and an independent stress test (the clean stop). The clean stop is [fixed from four nodes on](bug-shutdown-waits-for-absent-node.md). Each remaining wait is the
 price of noticing a restored disk. `kavrel node skip` ends it, and loses nothing unless a waiting node was restored.
 
 In both cases two histories leave the running voters in the same state. Serving in the harmless one loses a write in the other.
@@ -40,6 +40,7 @@ SIGTERM together leave no tokens, and any two of them serve.
 More nodes do not help. Shut all down, copy every disk, start all, and commit a write. Then stop all, and start all but A from the copies.
 Those nodes are in the state that follows a shutdown from which A does not return, whatever they wrote at the stop. If they serve there, they serve here without a write that A has.
 So a witness is useful only if it cannot have been restored, and after a reboot of all nodes each can. [Tickets](clean-stop-witnesses.md) cover the case in which enough nodes keep running.
+This argument restores a majority, which the fault model excludes, so [saved tickets](bug-shutdown-waits-for-absent-node.md) now cover a shutdown too.
 
 ## After a restart of the token's holder
 

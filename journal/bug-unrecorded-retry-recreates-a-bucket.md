@@ -17,6 +17,7 @@ down, `rclone copyto` failed, while `rclone copy` of a directory and `copyto --s
 | Option | Verdict |
 |---|---|
 | Record the call in the shards | Each creation would need a shard too. |
+| Answer 409 BucketAlreadyOwnedByYou, which rclone accepts | The late attempt would then give a refused call an effect. |
 | Record it once the control group returns | A crash of the gateway loses it. |
 | Refuse a creation that was signed before the deletion | A client with a slow clock could not recreate its bucket. |
 

@@ -44,5 +44,4 @@ Six runs with 20,000 objects, half of them of the build above. They healed in 3.
 - **The pause** delays requests by about 30 ms, which is the [stall check](stalled-nodes.md#limits).
 - **The two restarts** now follow each other within 0.3 s, because the rebuild continues during the pause. A restarted follower passes `/readyz` before it has heard from its leader, which sends it nothing until its next heartbeat, up to 500 ms later.
   A commit waits for that if the other follower is killed meanwhile. In a trace, the restarted node learned three of its leaders after 152, 196 and 219 ms, and the waiting commits ended within 3 ms of each.
-  `TestKnownIssueRestartedFollowerWaitsForAHeartbeat` shows it. With `group.sendHeartbeats` for the caller in `handleProbe`, after `recordQuarantine`, the wait showed in 0 of 50 runs instead of 40, and the package's tests and 48 simulation seeds passed.
-  That is not merged: it changes the timing of the start-up check, and has had neither the scenarios nor an independent test.
+  That is [fixed](bug-restarted-follower-waits-for-a-heartbeat.md) since.
