@@ -172,6 +172,12 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A node led one term twice](bug-term-is-led-twice.md)
 - [An old copy of a data directory evicted the running node](bug-old-copy-evicts-running-node.md)
 - [A replaced peer that started with an old copy evicted the moved node](bug-replaced-peer-evicts-moved-node.md)
+- [After a planned shutdown, a running majority waited for one absent node](bug-shutdown-waits-for-absent-node.md)
+- [An election delayed the cluster map by 50 ms](bug-election-delays-the-map.md)
+- [A restarted follower joined its quorums up to 500 ms late](bug-restarted-follower-waits-for-a-heartbeat.md)
+- [A copy of a gateway ran beside its original](bug-copied-gateway-runs-twice.md)
+- [After a power loss, `node remove` did not name `node skip`](bug-node-remove-does-not-name-skip.md)
+- [Making a bucket private gets 503 while a shard is unavailable](bug-private-bucket-needs-every-shard.md)
 - [Two processes acted as one voter](bug-two-processes-share-a-node-id.md)
 - [A stalled marker write counted as a copy](bug-stalled-marker-write-counts-as-a-copy.md)
 - [A gateway kept relaying through a follower that could not reach the leader](bug-relay-never-changes.md)
