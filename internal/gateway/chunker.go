@@ -33,6 +33,15 @@ type chunker struct {
 	reservedBytes int
 }
 
+// getChunkSize returns the size of the first chunk of a body of bodySize, which may be object.UnknownSize.
+func (g *Gateway) getChunkSize(bodySize int64) int {
+	chunkSize := g.GetMap().ChunkSize
+	if bodySize == object.UnknownSize {
+		return chunkSize
+	}
+	return int(min(int64(chunkSize), bodySize))
+}
+
 // readChunk returns the next chunk, which is shorter than chunkSize, and may be empty, only if it is the last.
 func (c *chunker) readChunk(ctx context.Context) (*incomingChunk, error) {
 	size := c.chunkSize
@@ -53,7 +62,7 @@ func (c *chunker) readChunk(ctx context.Context) (*incomingChunk, error) {
 func (c *chunker) fillChunk(ctx context.Context, incoming *incomingChunk, size int) error {
 	for length := 0; ; {
 		c.startHashing()
-		startTime := time.Now()
+		startTime := incoming.startRead()
 		if err := c.readPiece(min(size-length, shardrpc.FragmentSize-length%shardrpc.FragmentSize)); err != nil {
 			return err
 		}

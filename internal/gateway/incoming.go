@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
@@ -42,11 +43,16 @@ type incomingChunk struct {
 	maxSize int
 	sealer  *chunk.Sealer
 
+	// readStartTime is that of the read from the client that is in progress, or nil.
+	readStartTime atomic.Pointer[time.Time]
+
 	// lock guards the remaining fields against checkRate. It is a channel because it is held across disk operations.
 	lock chan struct{}
 	// Of the length bytes, the first sealedLength are ciphertext. checkedLength is the length at the last checkRate.
 	length, sealedLength, checkedLength int
-	memory                              *admission.Reservation
+	// readDuration is the time that pieces took to arrive, less what checkRate has counted.
+	readDuration time.Duration
+	memory       *admission.Reservation
 	// The bytes are in body or in spooled.
 	body      *buffer.Buffer
 	spooled   *spool.Entry
@@ -72,11 +78,20 @@ func (c *incomingChunk) acquireLock() { c.lock <- struct{}{} }
 
 func (c *incomingChunk) releaseLock() { <-c.lock }
 
+// startRead returns the time at which the read of the next piece starts.
+func (c *incomingChunk) startRead() time.Time {
+	now := time.Now()
+	c.readStartTime.Store(&now)
+	return now
+}
+
 // appendPiece adds content that does not end the chunk, and that took duration to arrive.
 // Its size is a multiple of buffer.Alignment.
 func (c *incomingChunk) appendPiece(ctx context.Context, piece []byte, duration time.Duration) error {
 	c.acquireLock()
 	defer c.releaseLock()
+	c.readStartTime.Store(nil)
+	c.readDuration += duration
 	isSlow := isSlowTransfer(len(piece), duration)
 	if isSlow {
 		c.gateway.slowChunks.RecordArrival(len(piece))
@@ -204,6 +219,7 @@ func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error 
 	default:
 		return c.runInactive(func() error { return c.moveToSpool(ctx) })
 	}
+	c.readDuration = 0
 	c.rateTimer = time.AfterFunc(rateInterval, func() { c.checkRate(ctx) })
 	return nil
 }
@@ -215,10 +231,16 @@ func (c *incomingChunk) runInactive(wait func() error) error {
 	return err
 }
 
-// waitForBodyMemory reports whether it has set c.body within spoolDelay.
+// waitForBodyMemory reports whether it has set c.body. It gives up after spoolDelay, unless the clients before it are
+// fast: the spool would then only add work, and hide the chunk from the estimate by which new writes are refused.
 func (c *incomingChunk) waitForBodyMemory(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, spoolDelay)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer time.AfterFunc(spoolDelay, func() {
+		if !c.gateway.writes.Memory.IsQueueMeasured() {
+			cancel()
+		}
+	}).Stop()
 	return c.runInactive(func() error { return c.allocateBody(ctx) }) == nil
 }
 
@@ -229,12 +251,20 @@ func (c *incomingChunk) checkRate(ctx context.Context) {
 	if c.rateTimer == nil {
 		return
 	}
-	if budget := c.gateway.writes.Memory; isSlowTransfer(c.length-c.checkedLength, rateInterval) {
+	// Only the time in reads counts. In the rest, the client waits for a busy gateway.
+	var currentDuration time.Duration
+	if startTime := c.readStartTime.Load(); startTime != nil {
+		currentDuration = time.Since(*startTime)
+	}
+	duration := c.readDuration + currentDuration
+	c.readDuration = -currentDuration
+	if budget := c.gateway.writes.Memory; duration >= rateInterval/2 && isSlowTransfer(c.length-c.checkedLength, min(duration, rateInterval)) {
 		c.stopForwarding()
 		if budget.IsUnderPressure() {
 			// Without a spool, the upload fails only for a request that cannot proceed otherwise.
 			if err := c.moveToSpool(ctx); err == nil || budget.HasWaiters() {
 				c.err = err
+				c.memory.RecordEviction()
 				c.releaseMemory()
 				return
 			}

@@ -88,7 +88,7 @@ func (m *mutation) adoptRecreatedBucket() bool {
 
 // Mutate commits a command that has no body. It implements s3api.Backend.
 func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
-	if err := g.writes.AdmitRequest(); err != nil {
+	if err := g.writes.AdmitWrite(0, g.writeWindow); err != nil {
 		return nil, err
 	}
 	defer g.writes.FinishRequest()

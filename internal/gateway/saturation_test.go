@@ -1,18 +1,22 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // peakWriteRate is the number of bodies per simulated second that each replica of runLimitedCluster stores.
@@ -47,20 +51,24 @@ func (l *openLoad) offerWrites(t *testing.T, writeRate int, duration time.Durati
 		body = []byte("data")
 	}
 	for index := range writeRate * int(duration/time.Second) {
-		l.writers.Go(func() {
-			startTime := time.Now()
-			defer l.cluster.modify(func() { l.durations = append(l.durations, time.Since(startTime)) })
-			switch err := l.cluster.putObject(fmt.Sprint(index), body); {
-			case err == nil:
-				l.committedCount.Add(1)
-			case errors.Is(err, object.ErrSlowDown):
-				l.refusedCount.Add(1)
-			default:
-				t.Errorf("write %d: %v, expected success or SlowDown", index, err)
-			}
-		})
+		l.startWrite(t, fmt.Sprint(index), body)
 		time.Sleep(time.Second / time.Duration(writeRate))
 	}
+}
+
+func (l *openLoad) startWrite(t *testing.T, key string, body []byte) {
+	l.writers.Go(func() {
+		startTime := time.Now()
+		defer l.cluster.modify(func() { l.durations = append(l.durations, time.Since(startTime)) })
+		switch err := l.cluster.putObject(key, body); {
+		case err == nil:
+			l.committedCount.Add(1)
+		case errors.Is(err, object.ErrSlowDown):
+			l.refusedCount.Add(1)
+		default:
+			t.Errorf("write %s: %v, expected success or SlowDown", key, err)
+		}
+	})
 }
 
 func TestOverloadQueuesAtTheGatewayAndKeepsThePeakWithEveryCopy(t *testing.T) {
@@ -124,4 +132,117 @@ func TestOverloadedMajorityDoesNotWaitForTheThirdReplica(t *testing.T) {
 			})
 		})
 	}
+}
+
+// largeChunkRate is the number of chunks of queuedChunkSize per simulated second that each replica of runLargeChunkCluster stores.
+const largeChunkRate, queuedChunkSize = 10, 400 << 10
+
+func runLargeChunkCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
+	runCluster(t, 1, queuedChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.modify(func() {
+			for _, node := range c.nodes {
+				node.storeTime = time.Second / largeChunkRate
+			}
+		})
+		test(t, c)
+	})
+}
+
+func TestOverloadByLargeUploadsIsRefusedAtOnce(t *testing.T) {
+	for _, chunkCount := range []int{1, 2} {
+		runLargeChunkCluster(t, func(t *testing.T, c *fakeCluster) {
+			const seconds = 12
+			load := &openLoad{cluster: c, body: make([]byte, chunkCount*queuedChunkSize)}
+			load.offerWrites(t, 5*largeChunkRate/2/chunkCount, seconds*time.Second)
+			drainDuration := measureTime(load.writers.Wait)
+			require.GreaterOrEqual(t, load.committedCount.Load(), int64(seconds*largeChunkRate/chunkCount))
+			require.Positive(t, load.refusedCount.Load())
+			slices.Sort(load.durations)
+			require.Zero(t, load.durations[load.refusedCount.Load()-1], "duration of the slowest refusal")
+			require.Less(t, slices.Max(load.durations), time.Duration(chunkCount)*5*time.Second)
+			require.Less(t, drainDuration, time.Duration(chunkCount)*4*time.Second)
+			require.Zero(t, getCounterValue(t, c.gateway.metrics.spooledChunks))
+		})
+	}
+}
+
+func TestQueueOfLargeUploadsRefusesNoSmallWrite(t *testing.T) {
+	runLargeChunkCluster(t, func(t *testing.T, c *fakeCluster) {
+		load := &openLoad{cluster: c, body: make([]byte, queuedChunkSize)}
+		defer load.writers.Wait()
+		load.offerWrites(t, 5*largeChunkRate, 3*time.Second)
+		// No store ends at this instant.
+		time.Sleep(time.Millisecond)
+		for refusedCount := load.refusedCount.Load(); load.refusedCount.Load() == refusedCount; synctest.Wait() {
+			require.Less(t, c.gateway.writes.Memory.GetWaiterCount(), 20*largeChunkRate)
+			load.startWrite(t, "large", load.body)
+		}
+		require.NoError(t, c.putObject("small", []byte("data")))
+	})
+}
+
+// The clients queue for 6 s, which an open loop may not.
+func TestClosedLoopOfLargeUploadsIsNotRefused(t *testing.T) {
+	runLargeChunkCluster(t, func(t *testing.T, c *fakeCluster) {
+		body := make([]byte, queuedChunkSize)
+		require.NoError(t, errors.Join(runStaggered(7*largeChunkRate, func(index int) error {
+			time.Sleep(time.Duration(index) * 10 * time.Millisecond)
+			return errors.Join(c.putObject("first", body), c.putObject("second", body))
+		})...))
+	})
+}
+
+// These clients get memory in turn, and lose it after a rateInterval. Their queue is long, but the cluster is idle.
+func TestArrivingSlowClientsAreNoOverload(t *testing.T) {
+	runLargeChunkCluster(t, func(t *testing.T, c *fakeCluster) {
+		const burstSize = 256 << 10
+		burst := make([]byte, burstSize)
+		for _, err := range runStaggered(900, func(index int) error {
+			time.Sleep(time.Duration(index) * 3 * time.Millisecond)
+			return c.uploadStream("slow", newPausingReader(burst, burstSize/8, func() { time.Sleep(5 * time.Second) }), queuedChunkSize)
+		}) {
+			require.ErrorIs(t, err, object.ErrInvalidRequest, "the bodies end early, which keeps the test short")
+		}
+	})
+}
+
+func TestOnlyTimeInReadsMakesAClientSlow(t *testing.T) {
+	runLargeChunkCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.applyMemoryPressure()
+		incoming := c.gateway.newIncomingChunk(shardclient.SelectKey(c.bucket, "key"), queuedChunkSize)
+		defer incoming.release()
+		require.NoError(t, incoming.appendPiece(t.Context(), make([]byte, 64<<10), time.Millisecond))
+		time.Sleep(5 * rateInterval / 2)
+		require.Zero(t, getCounterValue(t, c.gateway.metrics.spooledChunks), "while the gateway does not read")
+		incoming.startRead()
+		time.Sleep(2 * rateInterval)
+		require.EqualValues(t, 1, getCounterValue(t, c.gateway.metrics.spooledChunks))
+	})
+}
+
+func TestWriteBehindALongWindowQueueIsRefusedBeforeItsBody(t *testing.T) {
+	const writeRate = 200
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.modify(func() {
+			for _, node := range c.nodes {
+				node.storeTime = time.Second / writeRate
+			}
+		})
+		load := &openLoad{cluster: c}
+		defer load.writers.Wait()
+		load.offerWrites(t, 5*writeRate/2, 8*time.Second)
+		refusedCount := 0
+		for index := range 200 {
+			load.writers.Go(func() {
+				body := bytes.NewReader([]byte("data"))
+				if err := c.uploadStream(fmt.Sprint(index), body, body.Len()); err != nil {
+					assert.Equal(t, 4, body.Len(), "unread bytes after %v", err)
+					c.modify(func() { refusedCount++ })
+				}
+			})
+			time.Sleep(time.Microsecond)
+		}
+		load.writers.Wait()
+		require.Positive(t, refusedCount)
+	})
 }

@@ -47,7 +47,7 @@ type upload struct {
 
 // Upload stores body and commits command, a Put or PutPart. It implements s3api.Backend.
 func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *object.Command, body object.Body) (result *object.Result, err error) {
-	if err := g.writes.AdmitRequest(); err != nil {
+	if err := g.writes.AdmitWrite(int64(chunk.GetSealedSize(g.getChunkSize(body.Size))), g.writeWindow); err != nil {
 		return nil, err
 	}
 	defer g.writes.FinishRequest()

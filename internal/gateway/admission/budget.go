@@ -16,9 +16,6 @@ const (
 	MaxSmallBytes = 320 << 10
 	// maxWait bounds the time that one reservation waits for memory.
 	maxWait = 10 * time.Second
-	// A grantRound lasts until it has both minRoundGrantCount grants and minRoundDuration.
-	minRoundGrantCount = 32
-	minRoundDuration   = 500 * time.Millisecond
 )
 
 var errOutOfMemory = object.ErrSlowDown.WithMessage("No buffer memory became free within %s. Reduce the request rate.", maxWait)
@@ -30,26 +27,11 @@ type Budget struct {
 
 	mutex sync.Mutex
 	// usedBytes and largeBytes exclude overflow, the one reservation that may exceed the capacity.
-	usedBytes, largeBytes int64
-	overflow              *Reservation
-	waiters               []*Reservation // ordered by sequence
-	sequence              int64
-	round                 grantRound
-}
-
-// grantRound measures how fast the waiters of a Budget are served. It starts again with each first waiter.
-type grantRound struct {
-	startTime  time.Time
-	grantCount int
-	// grantInterval is the mean of the previous round, or zero.
-	grantInterval time.Duration
-}
-
-func (r *grantRound) recordGrant() {
-	r.grantCount++
-	if duration := time.Since(r.startTime); r.grantCount >= minRoundGrantCount && duration >= minRoundDuration {
-		*r = grantRound{startTime: time.Now(), grantInterval: duration / time.Duration(r.grantCount)}
-	}
+	usedBytes, largeBytes  int64
+	overflow               *Reservation
+	waiters                []*Reservation // ordered by sequence
+	sequence               int64
+	smallQueue, largeQueue queueMeter
 }
 
 // Reservation is a share of a Budget. Its owner calls its methods sequentially.
@@ -90,11 +72,25 @@ func (b *Budget) GetWaiterCount() int {
 	return len(b.waiters)
 }
 
-// estimateWait returns how long a new waiter would wait, or zero until the present queue has completed a grantRound.
-func (b *Budget) estimateWait() time.Duration {
+// IsQueueMeasured reports whether the large reservations that wait are being granted to clients that use them.
+func (b *Budget) IsQueueMeasured() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return time.Duration(len(b.waiters)) * b.round.grantInterval
+	return b.largeQueue.estimateWait() > 0
+}
+
+// copyQueues returns the present state of both queues.
+func (b *Budget) copyQueues() (small, large queueMeter) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.smallQueue, b.largeQueue
+}
+
+func (b *Budget) getQueue(size int64) *queueMeter {
+	if size > MaxSmallBytes {
+		return &b.largeQueue
+	}
+	return &b.smallQueue
 }
 
 // IsUnderPressure reports whether over half of the capacity is in use. Slow clients should then hold none of it.
@@ -142,8 +138,16 @@ func (r *Reservation) Grow(ctx context.Context, size int) error {
 		return nil
 	}
 	b.waiters = slices.Delete(b.waiters, index, index+1)
+	b.getQueue(r.requestedSize).removeWaiter(false)
 	b.grantWaiters()
 	return err
+}
+
+// RecordEviction precedes the Release of a reservation whose client was too slow to use it.
+func (r *Reservation) RecordEviction() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.budget.getQueue(r.size).evictionCount++
 }
 
 // Release frees the memory. The reservation is then empty and may be used again.
@@ -193,9 +197,7 @@ func (b *Budget) isWithinLargeLimit(r *Reservation) bool {
 func (b *Budget) addWaiter(r *Reservation) {
 	b.assignSequence(r)
 	r.granted = make(chan struct{})
-	if len(b.waiters) == 0 {
-		b.round = grantRound{startTime: time.Now()}
-	}
+	b.getQueue(r.requestedSize).addWaiter()
 	index, _ := slices.BinarySearchFunc(b.waiters, r.sequence, func(waiter *Reservation, sequence int64) int {
 		return cmp.Compare(waiter.sequence, sequence)
 	})
@@ -223,7 +225,7 @@ func (b *Budget) grantWaiters() {
 		}
 		b.waiters = slices.Delete(b.waiters, index, index+1)
 		b.resize(r, r.requestedSize)
-		b.round.recordGrant()
+		b.getQueue(r.requestedSize).removeWaiter(true)
 		close(r.granted)
 	}
 }

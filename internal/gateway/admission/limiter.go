@@ -14,13 +14,13 @@ const (
 	MaxActiveRequestCount = 1024
 	// Up to saturationRequestCount requests may be those of closed-loop clients, which are served however long they queue.
 	saturationRequestCount = MaxActiveRequestCount / 2
-	// Beyond that count, a request is refused at once if it would spend over maxExpectedWait in one queue.
+	// Beyond that count, a request is refused at once if it would spend over maxExpectedWait in the queues.
 	maxExpectedWait = MaxWindowWait / 2
 )
 
 var (
-	errOverloaded      = object.ErrSlowDown.WithMessage("The node has %d requests in progress. Reduce the request rate.", MaxActiveRequestCount)
-	errLongMemoryQueue = object.ErrSlowDown.WithMessage("The request would wait for buffer memory for over %s. Reduce the request rate.", maxExpectedWait)
+	errOverloaded = object.ErrSlowDown.WithMessage("The node has %d requests in progress. Reduce the request rate.", MaxActiveRequestCount)
+	errLongQueue  = object.ErrSlowDown.WithMessage("The request would wait for over %s behind others. Reduce the request rate.", maxExpectedWait)
 )
 
 // Limiter bounds the requests and the memory of one direction. Reads and writes have one each, so that neither can
@@ -40,11 +40,29 @@ func NewLimiter(memoryBytes int64, getExemptCount func() int64, rejections prome
 
 // AdmitRequest returns an object.ErrSlowDown, or nil and then requires a call of FinishRequest.
 func (l *Limiter) AdmitRequest() error {
+	return l.admit(func(isSaturated bool) bool {
+		small, large := l.Memory.copyQueues()
+		return isSaturated && max(small.estimateWait(), large.estimateWait()) > maxExpectedWait
+	})
+}
+
+// AdmitWrite is AdmitRequest for a write that needs memory in units of size bytes, and will then wait in window.
+// A few large writes are enough to overload a cluster, so they are refused whatever the number of requests.
+func (l *Limiter) AdmitWrite(size int64, window *WriteWindow) error {
+	return l.admit(func(isSaturated bool) bool {
+		small, large := l.Memory.copyQueues()
+		windowWait := window.estimateWait()
+		return size > MaxSmallBytes && large.isOverloaded(windowWait) ||
+			(isSaturated || windowWait > 0) && small.estimateWait()+windowWait > maxExpectedWait
+	})
+}
+
+func (l *Limiter) admit(isQueueLong func(isSaturated bool) bool) error {
 	var err error
 	if exemptCount := l.getExemptCount(); l.activeCount.Add(1) > MaxActiveRequestCount+exemptCount {
 		err = errOverloaded
-	} else if l.activeCount.Load() > saturationRequestCount+exemptCount && l.Memory.estimateWait() > maxExpectedWait {
-		err = errLongMemoryQueue
+	} else if isQueueLong(l.activeCount.Load() > saturationRequestCount+exemptCount) {
+		err = errLongQueue
 	}
 	if err != nil {
 		l.FinishRequest()

@@ -117,6 +117,13 @@ func (write Write) Finish(isCommitted bool) {
 	w.grantPermits()
 }
 
+// estimateWait returns how long a new write would wait for its permit.
+func (w *WriteWindow) estimateWait() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Duration(len(w.waiters)) * w.meanLatency / time.Duration(max(w.limit, 1))
+}
+
 func (w *WriteWindow) getLateThreshold() time.Duration {
 	return allowedQueueDelay + w.baseLatency
 }
