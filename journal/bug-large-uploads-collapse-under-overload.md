@@ -55,6 +55,14 @@ The changes were not timed one by one. Each has a test that fails without it.
 **A smaller write window** of 48 instead of 128 writes halved the typical second's GET p99 with 64 to 256 KiB (333 and 317 ms against 588 and 611), and the dropped copies.
 It also kept 60 and 66% of the peak instead of 76 and 82%, so it was not adopted.
 
+## Small writes to a slow cluster
+
+A simulated cluster of 40 writes a second collapsed too: it committed 665 of 3,000, and then none, because 512 running writes outlast the timeout of 10 s.
+The window now also starts at 128 running writes if they take over a second. That alone changed nothing: the running writes had no permits, so the window admitted 128 more, found no waiter for a second, and ended.
+They now get permits at its start, and the cluster commits 1,487. Some writes of the first seconds are refused only after 5 s. Below 20 writes a second, even the smallest window outlasts the timeout.
+
+## Cost and tests
+
 **Cost.** Closed-loop clients of one gateway get 503 once they queue for 8 s instead of 12, and after 2.5 s if they take over a second to start.
 
-**Tests.** `TestOverloadByLargeUploadsIsRefusedAtOnce` and the five after it in `internal/gateway/saturation_test.go`.
+**Tests.** `TestOverloadByLargeUploadsIsRefusedAtOnce` and the six after it in `internal/gateway/saturation_test.go`.

@@ -246,3 +246,24 @@ func TestWriteBehindALongWindowQueueIsRefusedBeforeItsBody(t *testing.T) {
 		require.Positive(t, refusedCount)
 	})
 }
+
+// At this rate, 512 running writes would outlast every timeout.
+func TestOverloadOfASlowClusterIsRefusedAtOnce(t *testing.T) {
+	const writeRate, seconds = 40, 15
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.modify(func() {
+			for _, node := range c.nodes {
+				node.storeTime = time.Second / writeRate
+			}
+		})
+		onset, load := &openLoad{cluster: c}, &openLoad{cluster: c}
+		onset.offerWrites(t, 5*writeRate/2, seconds*time.Second)
+		load.offerWrites(t, 5*writeRate/2, seconds*time.Second)
+		onset.writers.Wait()
+		load.writers.Wait()
+		require.Less(t, slices.Max(onset.durations), shardclient.RetryTimeout)
+		require.GreaterOrEqual(t, load.committedCount.Load(), int64(seconds*writeRate*9/10))
+		slices.Sort(load.durations)
+		require.Zero(t, load.durations[load.refusedCount.Load()-1], "duration of the slowest refusal")
+	})
+}

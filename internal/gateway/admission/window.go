@@ -20,6 +20,8 @@ const (
 	// permitExpiryFactor times that latency, or the mean if higher, ends a permit, so that
 	// an unavailable shard cannot fill the window.
 	permitExpiryFactor = 4
+	// slowClusterLatency starts the window below saturationRequestCount, which a slow cluster reaches only after its timeouts.
+	slowClusterLatency = time.Second
 	// limitRetention is how long a limit outlasts the last waiter.
 	limitRetention = time.Second
 	// MaxWindowWait bounds the time that a write waits for a permit.
@@ -41,8 +43,10 @@ type WriteWindow struct {
 	mutex sync.Mutex
 	// limit bounds permitCount. While it is zero, writes run without permits.
 	limit, permitCount, runningCount int
-	waiters                          []chan struct{}
-	lastWaitTime                     time.Time
+	// inheritedCount of the permits are those of writes that started before the limit.
+	inheritedCount int
+	waiters        []chan struct{}
+	lastWaitTime   time.Time
 	// baseLatency estimates the latency of a write that meets no queue.
 	baseLatency time.Duration
 	// meanLatency is that of the previous round.
@@ -88,7 +92,7 @@ func (w *WriteWindow) StartWrite(ctx context.Context) (Write, error) {
 		if err := w.acquirePermit(ctx); err != nil {
 			return Write{}, err
 		}
-		write.expiry = time.AfterFunc(permitExpiryFactor*max(w.getLateThreshold(), w.meanLatency), func() {
+		write.expiry = time.AfterFunc(w.getPermitDuration(), func() {
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
 			w.permitCount--
@@ -113,8 +117,28 @@ func (write Write) Finish(isCommitted bool) {
 	w.runningCount--
 	if hasPermit && write.expiry.Stop() {
 		w.permitCount--
+	} else if !hasPermit && w.inheritedCount > 0 {
+		w.permitCount--
+		w.inheritedCount--
 	}
 	w.grantPermits()
+}
+
+// startLimit gives the running writes permits, so that no further one joins their queue.
+func (w *WriteWindow) startLimit(limit int) {
+	w.limit, w.lastWaitTime = limit, time.Now()
+	w.inheritedCount += max(w.runningCount-w.permitCount, 0)
+	w.permitCount = max(w.permitCount, w.runningCount)
+	time.AfterFunc(w.getPermitDuration(), func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.permitCount, w.inheritedCount = w.permitCount-w.inheritedCount, 0
+		w.grantPermits()
+	})
+}
+
+func (w *WriteWindow) getPermitDuration() time.Duration {
+	return permitExpiryFactor * max(w.getLateThreshold(), w.meanLatency)
 }
 
 // estimateWait returns how long a new write would wait for its permit.
@@ -198,7 +222,10 @@ func (w *WriteWindow) addSample(latency time.Duration) {
 	case w.limit == 0:
 		if isLate && w.isSaturated() {
 			// A gateway that started during the overload has never seen a write without a queue.
-			w.limit, w.lastWaitTime, w.baseLatency = saturationRequestCount/2, time.Now(), 0
+			w.baseLatency = 0
+			w.startLimit(saturationRequestCount / 2)
+		} else if isLate && w.meanLatency > slowClusterLatency && w.runningCount > minWindowLimit {
+			w.startLimit(minWindowLimit)
 		}
 	case !isLate:
 		w.limit = min(w.limit+w.limit/8, MaxActiveRequestCount)
