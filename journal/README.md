@@ -142,6 +142,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Replication
 
+- [An overload of photos got timeouts instead of 503](bug-large-uploads-collapse-under-overload.md)
 - [Overload dropped third copies and caused timeouts](bug-overload-drops-third-copies.md)
 - [Queues outlasted Raft's timeouts, and elections did not end](bug-queues-outlast-timeouts.md)
 - [Saturation alone causes elections](bug-saturation-causes-elections.md)
