@@ -138,6 +138,12 @@ func GetDrainProgress(m *cluster.Map, node cluster.NodeID) DrainProgress {
 			}
 		}
 	}
+	// A pending child is either abandoned, or published on its nodes and then moved.
+	for _, shard := range m.Shards {
+		if shard.GetSplitPhase() == cluster.SplitPending && slices.Contains(shard.Nodes, node) {
+			progress.MovingCount++
+		}
+	}
 	return progress
 }
 
