@@ -194,23 +194,26 @@ func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage, digest *rowd
 // sendSnapshotPage repeats a page that the receiver refused unhandled or whose connection failed, because a failure
 // restarts the transfer at page 0. It releases body.
 func (g *Group) sendSnapshotPage(page snapshotPage, body *buffer.Buffer) error {
-	ctx, cancel := context.WithTimeout(g.ctx, snapshotPageTimeout)
+	ctx, cancel := g.host.config.Endpoint.WithRepairTimeout(g.ctx, page.To.Node(), snapshotPageTimeout)
 	defer cancel()
 	defer body.Release()
-	var disconnectTime time.Time
+	var refusalTime, disconnectTime time.Time
 	for delay := minRefusedPageDelay; ; delay = min(2*delay, maxRefusedPageDelay) {
 		_, _, err := snapshotMethod.CallWithBodies(ctx, g.host.config.Endpoint, page.To.Node(), &page, body)
 		if err == nil {
 			g.snapshotPageTime.Store(new(time.Now()))
 			return nil
 		}
-		isRepeated := errors.Is(err, transport.ErrOverloaded)
-		if errors.Is(err, transport.ErrConnectionLost) || errors.Is(err, transport.ErrUnreachable) {
+		isRepeated := false
+		if errors.Is(err, transport.ErrOverloaded) {
+			refusalTime = cmp.Or(refusalTime, time.Now())
+			isRepeated = time.Since(refusalTime) < snapshotPageTimeout
+		} else if errors.Is(err, transport.ErrConnectionLost) || errors.Is(err, transport.ErrUnreachable) {
 			disconnectTime = cmp.Or(disconnectTime, time.Now())
 			isRepeated = page.Sequence > 0 && time.Since(disconnectTime) < maxSnapshotOutage && !errors.Is(err, transport.ErrReplaced)
 		}
 		if !isRepeated || !async.Sleep(ctx, delay+rand.N(delay)) || !g.status.Load().IsLeader {
-			return fmt.Errorf("send page %d: %w", page.Sequence, err)
+			return fmt.Errorf("send page %d: %w", page.Sequence, cmp.Or(context.Cause(ctx), err))
 		}
 	}
 }

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// fetchTimeout allows for the wait behind other receivers at a source's rate limit.
+	// fetchTimeout bounds the lack of progress. It allows for the wait behind other receivers at a source's rate limit.
 	fetchTimeout   = 5 * time.Minute
 	recheckTimeout = 10 * time.Second
 	// hashStepBytes is the hashing after which a fetch yields its core.
@@ -240,7 +240,7 @@ func (b *batch) shouldAbortPass() bool {
 }
 
 func (s *Service) fetchBodies(ctx context.Context, fetch schedule.Fetch, target inventory.Inventory, chunks []inventory.Body) fetchResult {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := s.config.Endpoint.WithRepairTimeout(ctx, fetch.Source, fetchTimeout)
 	defer cancel()
 	request := &fetchRequest{Shard: target.Group, IDs: inventory.ListIDs(chunks), Priority: fetch.Job.Priority, Pace: fetch.Pace}
 	request.IsCiphertext = !slices.ContainsFunc(chunks, func(row inventory.Body) bool { return !row.IsCiphertext })
@@ -249,7 +249,9 @@ func (s *Service) fetchBodies(ctx context.Context, fetch schedule.Fetch, target 
 	stopwatch.EndLap(s.metrics.fetchSeconds)
 	defer stopwatch.EndLap(s.metrics.hashSeconds)
 	defer buffer.ReleaseAll(bodies)
-	if err == nil && len(bodies) != len(chunks) {
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	} else if len(bodies) != len(chunks) {
 		err = fmt.Errorf("response has %d bodies, expected %d", len(bodies), len(chunks))
 	}
 	result := fetchResult{fetch: fetch, response: response, err: err}

@@ -74,23 +74,24 @@ func (c *Client) ReadFrom(ctx context.Context, nodes []cluster.NodeID, request R
 func (c *Client) readFrom(ctx context.Context, nodes []cluster.NodeID, request ReadRequest, reference chunk.Reference, check verification) (bodies []*buffer.Buffer, source cluster.NodeID, err error) {
 	method, m := ReadMethod, c.maps.GetMap()
 	if request.ID, err = reference.ID, chunk.ErrMissing; request.Priority != PriorityClient {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, BackgroundTimeout)
-		defer cancel()
 		method = FetchMethod
 	}
 	for _, node := range nodes {
 		if c.isDown(m, node) {
 			continue
 		}
-		call := func() (err error) {
+		call := func(ctx context.Context) (err error) {
 			_, bodies, err = method.CallWithBodies(ctx, c.endpoint, node, &request)
 			return err
 		}
 		if request.Priority == PriorityClient {
-			err = call()
+			err = call(ctx)
 		} else {
-			err = c.sources.trackCall(node, func() error { return RetryOverloaded(ctx, call) })
+			err = c.sources.trackCall(node, func() error {
+				ctx, cancel := c.endpoint.WithRepairTimeout(ctx, node, BackgroundTimeout)
+				defer cancel()
+				return RetryOverloaded(ctx, func() error { return call(ctx) })
+			})
 		}
 		if err != nil {
 			continue

@@ -41,6 +41,8 @@ type socket struct {
 	// hasRead and hasWritten are set by I/O and cleared by the monitor.
 	hasRead, hasWritten atomic.Bool
 	onRead              func()
+	// repairByteCount counts both directions on ClassRepair.
+	repairByteCount atomic.Int64
 	// hasPeerSent is remoteNode.hasSent. It is valid once isBuffering is set.
 	hasPeerSent *atomic.Bool
 
@@ -181,7 +183,9 @@ func (s *socket) countRead(count int) {
 	s.onRead()
 	if s.isBuffering {
 		s.transport.metrics.classes[s.class].receivedBytes.Add(float64(count))
-		if s.class != ClassRepair && !s.hasPeerSent.Load() {
+		if s.class == ClassRepair {
+			s.repairByteCount.Add(int64(count))
+		} else if !s.hasPeerSent.Load() {
 			s.hasPeerSent.Store(true)
 		}
 	}
@@ -192,6 +196,7 @@ func (s *socket) countWritten(count int) {
 	s.transport.metrics.classes[s.class].sentBytes.Add(float64(count))
 	if s.class == ClassRepair {
 		s.credit.writeOffset += int64(count)
+		s.repairByteCount.Add(int64(count))
 		s.transport.metrics.repairUploadBytes.Add(float64(count))
 	}
 }
