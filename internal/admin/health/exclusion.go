@@ -90,6 +90,16 @@ func (o *Observation) describeLossAction() string {
 	if names := o.ListExcludedStorageNodes(); len(names) > 0 {
 		return listing + fmt.Sprintf("These excluded nodes may have them, so add them again with their body disks: %s.", summarizeNames(names))
 	}
+	var silentNames []string
+	for id := range o.Errors {
+		if node := o.Map.Nodes[id]; node != nil && !node.IsGatewayOnly && !o.IsGone(id) {
+			silentNames = append(silentNames, node.Name)
+		}
+	}
+	if len(silentNames) > 0 {
+		slices.SortFunc(silentNames, CompareNodeNames)
+		return listing + fmt.Sprintf("These absent nodes may have them from an earlier replica, so start them before any `kavrel object write-off`: %s.", summarizeNames(silentNames))
+	}
 	return listing + "Bring back a disk that has them, or run `kavrel object write-off`."
 }
 

@@ -85,3 +85,11 @@ func TestBacklogOfAHealedShardCountsAsNewer(t *testing.T) {
 	require.Zero(t, status.Repair.MissingBodies)
 	require.EqualValues(t, 7, status.Repair.NewerMissingBodies)
 }
+
+func TestLossNamesAnAbsentNodeThatMayBeAFormerVoter(t *testing.T) {
+	f := newFixture(7, 1)
+	f.modify(loseLastCopy, 1, 2, 3)
+	require.Contains(t, f.BuildStatus("node1").Problems[0].Action, "Bring back a disk")
+	f.silence(errors.New("timeout"), 4)
+	require.Contains(t, f.BuildStatus("node1").Problems[0].Action, "start them before any `kavrel object write-off`: node4.")
+}
