@@ -499,6 +499,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`status` said UNAVAILABLE during a leadership transfer](bug-transfer-looks-unavailable.md)
 - [One failed link left shards with two copies](bug-failed-link-leaves-two-copies.md)
 - [Shards wait for a lost zone of three](bug-shards-wait-for-a-lost-zone.md)
+- [A drain ended before a split published its child on the node](bug-drain-ignores-a-pending-child.md)
 - [A start waited for its disk without a bound](bug-start-waits-without-a-bound.md)
 - [The latency variance of many sources holds a rebuild at its floor](bug-latency-variance-slows-a-rebuild.md)
 - [Pauses raised the repair rate without a bound](bug-pauses-raise-the-repair-rate.md)

@@ -24,4 +24,15 @@ and a leader those that a member still needs. In the same case no node exited, a
 **Still open.** If another program has taken half of the ballast, compactions may free nothing, and deletes get 503 until space is freed. Deletes that leave the volume above the critical level
 do not shorten the logs, so uploads can keep getting 507.
 
+The test of that failed in every run for another reason too: [a refused first part](bug-large-delete-never-fits.md) ended the whole request. Without that, it fails in about a quarter.
+In those runs two nodes have 2 MB in level 0, 1.4 MB in the next and 1.2 MB of space, although only 2.2 MB of rows are live. Pebble compacts those two levels at once, which never fits.
+
+| Attempt | Runs that stalled |
+|---|---|
+| None | 5 of 21 |
+| The budget also leaves the space of that compaction, but is at least 64 KiB | 1 of 16 |
+| The same, and at least 4 KiB while a compaction is due | 6 of 32 |
+
+Neither was kept. The stricter one left more space, but as 2 MiB of ballast, which compactions may not use. Compacting narrow key ranges by hand was not tried.
+
 **Tests.** `TestBulkDeletesOnFullVolumesStopNoNode`, `multiraft.TestNodeWithoutSpaceRetainsOnlyTheEntriesThatAMemberNeeds`. `TestKnownIssueDeletesStallOnCriticalVolumes` is expected to fail.

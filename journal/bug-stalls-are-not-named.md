@@ -23,3 +23,6 @@ A timer in the observer was rejected, because each `status` is a single round, f
 
 **Tests.** `health.TestStalledMoveIsNamedWithItsCause`, `TestWaitingDrainAndRebuildAreNamedWithTheirCause`, `TestBacklogOfAHealedShardCountsAsNewer`,
 `scenarios.TestMoveThatWaitsForAVoterIsNamedAfterAMinute` and `TestFailingSnapshotIsNamedWithItsError`.
+
+Lost chunks also had the advice to write them off while a former voter was down. It now names the absent storage nodes (`health.TestLossNamesAnAbsentNodeThatMayBeAFormerVoter`).
+The health is still LOST then, because nothing records which nodes were voters.
