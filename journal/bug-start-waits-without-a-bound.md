@@ -14,6 +14,9 @@ The kernel may still keep it in state D, but the log has the cause.
 | Exit after two minutes without any metadata operation | The scan of a body disk may need none for longer. |
 | Pebble's disk health checks | They cover no read, `stat` or `open`. |
 
+Pebble also repeats a failed flush without end, and `Open` waits for that of its logs. So a start that could create no table, as with a write error, blocked while its operations kept ending.
+It now exits after 30 s of such failures, as it did [for a damaged table](bug-salvage-hangs-on-pending-ingest.md).
+
 **Cost.** Two atomic additions for each file operation of the metadata.
 
-**Test.** `node.TestOnlyAStartWhoseDiskHangsEndsTheProcess`. A real process whose manifest was a FIFO exited after 130 s.
+**Tests.** `metastore.TestOpenWhoseFlushKeepsFailingEndsTheProcess`, `node.TestOnlyAStartWhoseDiskHangsEndsTheProcess`. A real process whose manifest was a FIFO exited after 130 s.

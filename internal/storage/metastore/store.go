@@ -37,7 +37,7 @@ type Config struct {
 	// OnFatalError is called when Pebble cannot continue, for example after a failed sync.
 	// It must not return. Nil panics.
 	OnFatalError func(error)
-	// ExitProcess, unless nil, is called when a corrupt database may block Open or Close. It has the contract of GuardLogSyncs.
+	// ExitProcess, unless nil, is called when a failing flush may block Open or Close. It has the contract of GuardLogSyncs.
 	ExitProcess func(error)
 	// DelayRetry separates the attempts of a failed file operation, during which Pebble may hold a mutex. Nil sleeps.
 	DelayRetry async.Delayer
@@ -138,6 +138,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	if config.ExitProcess != nil {
 		detector := &stuckFlushDetector{exitProcess: config.ExitProcess, timeout: cmp.Or(config.stuckFlushTimeout, defaultStuckFlushTimeout)}
 		options.EventListener.FlushEnd = detector.recordFlush
+		defer detector.isOpen.Store(true)
 	}
 	options.EventListener.BackgroundError = func(err error) {
 		logger.Errorf("background error: %v", err)
