@@ -236,8 +236,8 @@ func (s *Service) getUploadLimit() int64 {
 // applyUploadLimit leaves capacity for a full burst and for handshakes, so that no one-second window exceeds the limit.
 func (s *Service) applyUploadLimit() {
 	limit := s.getUploadLimit()
-	burst := min(max(limit/64, minUploadBurst), (limit+3)/4)
-	reserve := min(max(limit/64, minHandshakeReserve), (limit+3)/4)
+	burst := min(max(limit/64, minUploadBurst), (limit-1)/4+1)
+	reserve := min(max(limit/64, minHandshakeReserve), (limit-1)/4+1)
 	s.config.UploadLimiter.SetBurst(int(burst))
 	s.config.UploadLimiter.SetLimit(max(rate.Limit(limit-burst-reserve), rate.Limit(limit)/2))
 }

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -23,5 +24,16 @@ func TestBodyArrivesAlthoughItsTransferTakesOverFiveMinutes(t *testing.T) {
 		require.Empty(t, f.listBodies(wiped))
 		time.Sleep(4 * time.Minute)
 		require.Len(t, f.listBodies(wiped), 1)
+	})
+}
+
+func TestLargestRepairRateHeals(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, wiped, _ := f.getShardMachines()
+		f.putObjects(leader, 3)
+		requireAdminCall(t, leader, adminapi.UpdateSettings, adminapi.Settings{RepairBytesPerSecond: new(int64(math.MaxInt64))})
+		wiped.Wipe()
+		f.startMachines(wiped)
+		f.requireHealed()
 	})
 }
