@@ -63,13 +63,14 @@ func (t *transaction) keepDeletions(queue *object.FeedQueue) {
 // isDeletionKept reports whether hidden, which may be nil, is the tombstone of an unreplicated deletion that outranks
 // operation. That of an earlier failback does not: the version has been an extra one of the other site since.
 func (t *transaction) isDeletionKept(hidden *versionRow, operation *object.Import) bool {
-	return hidden != nil && operation.Stamp.Approval != 0 && hidden.DeletionTerm > max(operation.Updates.GetLatest(), t.bucket.ReplicationTerm) &&
+	return hidden != nil && operation.Stamp.Approval != 0 && hidden.DeletionTerm > max(operation.Updates.IncludeInherited().GetLatest(), t.bucket.ReplicationTerm) &&
 		operation.Version.MatchesContentDigest(hidden.DeletedDigest)
 }
 
 // hasUnreplicatedLock reports whether a client of this site has given r an active lock that the site of deleted has
 // neither received nor replaced. As in adoptState, no later write replaces a compliance retention.
 func (r *versionRow) hasUnreplicatedLock(deleted object.DeletedState, nowUnixMilli int64) bool {
+	deleted.Updates = deleted.Updates.IncludeInherited()
 	lock, isRetentionReplaced := r.Attributes.Lock, r.Updates.Retention <= deleted.Updates.Retention
 	isHeld := lock.LegalHold == object.LegalHoldOn && r.Updates.LegalHold > deleted.Updates.LegalHold
 	isRetentionUnknown := r.Updates.Retention != 0 && lock.Retention != deleted.Retention

@@ -350,13 +350,16 @@ func TestFailbackOverwriteKeepsOnlyANullVersionWithAnUnreplicatedLock(t *testing
 
 func TestImportedHoldOutranksASourceOnlyInAReplicatedBucket(t *testing.T) {
 	for name, test := range map[string]struct {
-		steps  []string
-		isKept bool
+		steps []string
+		// releaseTerm is zero for a source that has never changed the hold, and 1 for the remote of the import.
+		releaseTerm uint32
+		isKept      bool
 	}{
-		"seeded replica":      {steps: []string{"import", "import hold"}},
-		"client's hold":       {steps: []string{"import", "client hold", "import hold"}, isKept: true},
-		"replicated bucket":   {steps: []string{"import", "add replication", "import hold"}, isKept: true},
-		"removed replication": {steps: []string{"add replication", "import", "remove replication", "import hold"}, isKept: true},
+		"released by the remote": {steps: []string{"add replication", "import", "remove replication", "import hold"}, releaseTerm: 1},
+		"seeded replica":         {steps: []string{"import", "import hold"}},
+		"client's hold":          {steps: []string{"import", "client hold", "import hold"}, releaseTerm: 1, isKept: true},
+		"replicated bucket":      {steps: []string{"import", "add replication", "import hold"}, isKept: true},
+		"removed replication":    {steps: []string{"add replication", "import", "remove replication", "import hold"}, isKept: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -381,11 +384,44 @@ func TestImportedHoldOutranksASourceOnlyInAReplicatedBucket(t *testing.T) {
 			}
 			f.becomeReplica()
 			release := newImport(5, 1)
-			release.Version.Attributes.Lock.LegalHold, release.Updates.LegalHold = object.LegalHoldOff, 1
+			release.Version.Attributes.Lock.LegalHold, release.Updates.LegalHold = object.LegalHoldOff, test.releaseTerm
 			require.Nil(t, f.sendImport(release, false))
 			require.Equal(t, test.isKept, f.get(importedKey, 5).Version.Attributes.Lock.LegalHold == object.LegalHoldOn)
 			f.hideImported(5, 2)
 			require.Equal(t, test.isKept, f.get(importedKey, 5).Error == nil)
 		})
 	}
+}
+
+func TestUpdateTermsFollowAChainOfSites(t *testing.T) {
+	first, second, third := newFixture(t), newReplicaFixture(t), newReplicaFixture(t)
+	queue := first.startReplication()
+	id := first.put(importedKey, 10).VersionID
+	setACL := func(f *fixture, isPrivate bool) {
+		f.run(importedKey, object.Command{UpdateVersion: &object.UpdateVersion{IsPrivate: &isPrivate, IsPublic: !isPrivate}})
+	}
+	send := func(source, destination *fixture, position uint64, hasContent bool) {
+		version, _, err := source.getFeed().ReadVersion(queue, object.VersionName{Key: importedKey, Sequence: object.Sequence(id)})
+		require.NoError(t, err)
+		operation := newImportOfVersion(&version.Version, position)
+		operation.Updates = version.Updates
+		require.Nil(t, destination.sendImport(operation, hasContent))
+	}
+	setACL(first, false)
+	first.putTags(importedKey, id)
+	send(first, second, 1, true)
+	first.putTags(importedKey, id)
+	unreplicatedTags := first.get(importedKey, id).Version.Attributes.Tags
+
+	second.promoteReplica()
+	setACL(second, true)
+	second.startReplication()
+	send(second, third, 2, true)
+	third.promoteReplica()
+	third.startReplication()
+	first.becomeReplica()
+	send(third, first, 3, false)
+	attributes := first.get(importedKey, id).Version.Attributes
+	require.True(t, attributes.IsPrivate)
+	require.Equal(t, unreplicatedTags, attributes.Tags)
 }

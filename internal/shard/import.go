@@ -67,13 +67,16 @@ func (t *transaction) importVersion(operation *object.Import, put *object.Put) *
 // adoptState gives row the mutable parts of operation.Version. A replication does not undo a change of this site's
 // clients that is later than its own, and an operator's import counts as such a change unless row is an unreplicated copy.
 func (t *transaction) adoptState(row *versionRow, operation *object.Import) (isChanged bool) {
-	incoming, term := &operation.Version.Attributes, t.getUpdateTerm()
+	previous, incoming := row.Attributes, &operation.Version.Attributes
 	if operation.Stamp.Approval != 0 {
 		incoming = row.Updates.MergeState(&row.Attributes, *incoming, operation.Updates)
-	} else if !t.isUnreplicatedCopy(row) {
-		row.Updates = object.UpdateTerms{Tags: term, ACL: term, Retention: term, LegalHold: term}
 	}
-	return row.Attributes.AdoptState(incoming, t.getReachedUnixMilli())
+	isChanged = row.Attributes.AdoptState(incoming, t.getReachedUnixMilli())
+	if operation.Stamp.Approval == 0 && !t.isUnreplicatedCopy(row) {
+		// The import has taken the term after that of its remote. The state dates from the remote's, whose next change must replace it.
+		row.Updates.RecordDifferences(&previous, &row.Attributes, max(t.getUpdateTerm()-1, 1))
+	}
+	return isChanged
 }
 
 // isUnreplicatedCopy reports whether an operator has added row, and no replication sends or has queued it. A later
@@ -140,6 +143,8 @@ func (t *transaction) importAbsentVersion(operation *object.Import, put *object.
 	}
 	if operation.Stamp.Approval == 0 {
 		row.Updates.Restoration = t.getUpdateTerm()
+	} else {
+		row.Updates.InheritFrom(operation.Updates)
 	}
 	row.Stamp, row.IsImported, row.NoncurrentUnixMilli = operation.Stamp, true, operation.NoncurrentUnixMilli
 	t.insertVersion(t.name, row)

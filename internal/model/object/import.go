@@ -72,6 +72,41 @@ type UpdateTerms struct {
 	LegalHold uint32 `cbor:"4,keyasint,omitempty"`
 	// Restoration is that of an Undelete, or of an import by the operator.
 	Restoration uint32 `cbor:"5,keyasint,omitempty"`
+	// Inherited has the values of Tags, ACL, Retention and LegalHold at the sites that have sent the state. They count only at the next destination.
+	Inherited [4]uint32 `cbor:"6,keyasint,omitzero"`
+}
+
+// listParts has the order of Inherited.
+func (u *UpdateTerms) listParts() [4]*uint32 {
+	return [4]*uint32{&u.Tags, &u.ACL, &u.Retention, &u.LegalHold}
+}
+
+// InheritFrom records the values of a state that a source has sent.
+func (u *UpdateTerms) InheritFrom(source UpdateTerms) {
+	for index, value := range source.listParts() {
+		u.Inherited[index] = max(*value, source.Inherited[index])
+	}
+}
+
+// IncludeInherited returns the values with which a destination compares its own. An inherited one counts as one lower:
+// it may be from that destination, which can have made an unreplicated change in the same term.
+func (u UpdateTerms) IncludeInherited() UpdateTerms {
+	for index, value := range u.listParts() {
+		*value = max(*value, max(u.Inherited[index], 1)-1)
+	}
+	return u
+}
+
+// RecordDifferences raises the value of each part in which before and after differ to updateTerm.
+func (u *UpdateTerms) RecordDifferences(before, after *Attributes, updateTerm uint32) {
+	for index, isDifferent := range [4]bool{
+		!slices.Equal(before.Tags, after.Tags), before.IsPrivate != after.IsPrivate || before.IsPublic != after.IsPublic,
+		before.Lock.Retention != after.Lock.Retention, before.Lock.LegalHold != after.Lock.LegalHold,
+	} {
+		if value := u.listParts()[index]; isDifferent {
+			*value = max(*value, updateTerm)
+		}
+	}
 }
 
 // GetLatest returns the highest value.
@@ -99,7 +134,9 @@ func (u *UpdateTerms) RecordUpdate(operation *UpdateVersion, updateTerm uint32) 
 // It clears the values of the other parts.
 func (u *UpdateTerms) MergeState(own *Attributes, incoming Attributes, sourceUpdates UpdateTerms) *Attributes {
 	previous := *u
-	if *u = (UpdateTerms{}); previous.Tags > sourceUpdates.Tags {
+	*u = UpdateTerms{}
+	u.InheritFrom(sourceUpdates)
+	if sourceUpdates = sourceUpdates.IncludeInherited(); previous.Tags > sourceUpdates.Tags {
 		u.Tags, incoming.Tags = previous.Tags, own.Tags
 	}
 	if previous.ACL > sourceUpdates.ACL {
