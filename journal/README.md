@@ -361,6 +361,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A failback hid a version under the first site's legal hold](bug-failback-hides-locked-version.md)
 - [A replicated null version hid the destination's own](bug-null-version-hides-destinations-own.md)
 - [A replica kept a deleted version under a hold that it had imported](bug-imported-hold-outranks-source.md)
+- [A former source kept a public ACL that a later site had ended](bug-update-terms-end-at-a-replica.md)
 - [A failback showed no gap after its recorded deletions were lost](bug-paused-queue-reports-no-loss.md)
 - [An alias passed a Deny on a storage class](bug-class-alias-passes-deny.md)
 - [Each refused event delayed other keys by 5 s](bug-refused-events-delay-other-keys.md)

@@ -16,6 +16,6 @@
 
 **Cost.** No format changes. If two buckets import a version from a third store and one becomes the other's replica, the source's state replaces what `--update` has copied, other than a compliance retention. That was already so for the state of a first import.
 
-**What remains.** A bucket that has replicated a version, or still replicates, marks its `--update` as before. The version then stays, [as a private one](bug-failback-hides-locked-version.md), and `verify` lists it.
+**Later.** A bucket that had replicated a version still marked its `--update` above its remote, until [another fix](bug-update-terms-end-at-a-replica.md).
 
 **Test.** `shard.TestImportedHoldOutranksASourceOnlyInAReplicatedBucket`.
