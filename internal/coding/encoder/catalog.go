@@ -36,7 +36,8 @@ func (s *Service) readCommitted(ctx context.Context, id cluster.GroupID, read fu
 func (s *Service) handleList(ctx context.Context, _ cluster.NodeID, request *fragments.ListRequest) (*fragments.ListResponse, error) {
 	response := &fragments.ListResponse{}
 	group, err := s.readCommitted(ctx, request.Shard, func(r shard.StripeReader) {
-		state, stripes := r.GetState(), r.ListStripes(request.After, fragments.ListPageSize)
+		after := r.SkipUnchangedRanges(request.After, request.Seen)
+		state, stripes := r.GetState(), r.ListStripes(after, fragments.ListPageSize)
 		response.OldestOpenEpoch, response.Coding, response.Usage = state.OldestOpenEpoch, state.Coding, r.GetUsage()
 		for _, stripe := range stripes {
 			if slot, isSelected := request.Slots[stripe.Code]; isSelected && slot >= 0 && slot < len(stripe.Fragments) && stripe.Fragments[slot].Size > 0 {
@@ -44,7 +45,7 @@ func (s *Service) handleList(ctx context.Context, _ cluster.NodeID, request *fra
 			}
 			response.Last = stripe.ID.GetFragmentID(erasure.MaxSlotCount)
 		}
-		response.IsDone = len(stripes) < fragments.ListPageSize
+		response.IsDone, response.Range = len(stripes) < fragments.ListPageSize, r.DescribeRange(after, response.Last)
 	})
 	if err != nil {
 		return nil, err

@@ -73,6 +73,8 @@ type ListRequest struct {
 	Slots map[cluster.CodeID]int `cbor:"2,keyasint,omitempty"`
 	// After precedes the first stripe.
 	After chunk.ID `cbor:"3,keyasint"`
+	// Seen are ascending ranges that the caller has checked. ListMethod begins behind those that are unchanged.
+	Seen []shard.StripeRange `cbor:"4,keyasint,omitempty"`
 }
 
 // Expected is a fragment that a stripe has committed.
@@ -94,6 +96,8 @@ type ListResponse struct {
 	Generation uint32                               `cbor:"5,keyasint,omitempty"`
 	Coding     shard.CodingState                    `cbor:"6,keyasint"`
 	Usage      map[cluster.CodeID]shard.StripeUsage `cbor:"7,keyasint,omitempty"`
+	// Range is that of the page. Its Last is zero if it has no stripe.
+	Range shard.StripeRange `cbor:"8,keyasint"`
 }
 
 // StripesRequest selects the stripes with IDs or, if there are none, up to MaxIDCount after After.

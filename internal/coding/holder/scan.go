@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
+	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
@@ -30,12 +31,12 @@ func getEpochStart(epoch chunk.Epoch) (id chunk.ID) {
 
 // readPage lists the stripes before it reads the index. A fragment is stored before its stripe commits, so one that
 // the page calls missing is not merely on its way.
-func (w *worker) readPage(ctx context.Context, slots map[cluster.CodeID]int, after chunk.ID) (page scanPage, err error) {
-	page.ListResponse, err = w.service.config.Client.ListFragments(ctx, &fragments.ListRequest{Shard: w.shard, Slots: slots, After: after})
+func (w *worker) readPage(ctx context.Context, request *fragments.ListRequest) (page scanPage, err error) {
+	page.ListResponse, err = w.service.config.Client.ListFragments(ctx, request)
 	if err != nil {
 		return page, err
 	}
-	stored := w.service.bodies.OpenCursor(w.local.Metadata, w.local.Space, after)
+	stored := w.service.bodies.OpenCursor(w.local.Metadata, w.local.Space, page.Range.After)
 	// The limit keeps a page bounded while a node has only garbage. The next scan continues with the rest.
 	skipBelow := func(end chunk.ID) {
 		for ; stored.IsValid() && stored.GetID().Compare(end) < 0 && len(page.unexpected) < fragments.ListPageSize; stored.Next() {
@@ -85,8 +86,13 @@ func hasHash(stored *chunkstore.BodyCursor, hash chunk.Hash) bool {
 
 // walkPages passes each page from epoch on to visit, until that returns an error.
 func (w *worker) walkPages(ctx context.Context, slots map[cluster.CodeID]int, epoch chunk.Epoch, visit func(scanPage) error) error {
+	return w.walkUnseenPages(ctx, slots, epoch, nil, visit)
+}
+
+// walkUnseenPages is walkPages, except that it can omit the ranges of seen whose stripes are unchanged.
+func (w *worker) walkUnseenPages(ctx context.Context, slots map[cluster.CodeID]int, epoch chunk.Epoch, seen []shard.StripeRange, visit func(scanPage) error) error {
 	for after := getEpochStart(epoch); ; {
-		page, err := w.readPage(ctx, slots, after)
+		page, err := w.readPage(ctx, &fragments.ListRequest{Shard: w.shard, Slots: slots, After: after, Seen: seen})
 		if err == nil {
 			err = visit(page)
 		}
@@ -115,7 +121,8 @@ var (
 )
 
 // takeCensus counts the missing fragments from the stored cursor on, or from the start if isFull or the cursor no longer holds.
-// If skipsSeenStripes, it ends after one page unless the shard has committed a stripe since the scan that stored the cursor.
+// If skipsSeenStripes, it omits the pages that are unchanged since the scan that stored the cursor,
+// and ends after one page unless the shard has committed a stripe since.
 func (w *worker) takeCensus(ctx context.Context, slots map[cluster.CodeID]int, isFull, skipsSeenStripes bool) (*census, error) {
 	cursor, err := w.local.ReadCursor()
 	if err != nil {
@@ -125,13 +132,19 @@ func (w *worker) takeCensus(ctx context.Context, slots map[cluster.CodeID]int, i
 	if isFull || !maps.Equal(slots, cursor.Slots) {
 		c.startEpoch, skipsSeenStripes = 0, false
 	}
-	err = w.walkPages(ctx, slots, c.startEpoch, func(page scanPage) error {
+	if !skipsSeenStripes {
+		cursor.Seen = nil
+	}
+	err = w.walkUnseenPages(ctx, slots, c.startEpoch, cursor.Seen, func(page scanPage) error {
 		if c.first == nil {
 			c.first = page.ListResponse
 			c.cursor = inventory.FragmentCursor{Epoch: page.OldestOpenEpoch, Slots: slots, Generation: page.Generation, LossToken: cursor.LossToken, CommitCount: page.Coding.CommitCount}
 		}
 		if c.startEpoch > 0 && page.Generation != cursor.Generation {
 			return errOutdatedCursor
+		}
+		if page.Last != (chunk.ID{}) && page.Last.Epoch() >= c.cursor.Epoch {
+			c.cursor.Seen = append(c.cursor.Seen, page.Range)
 		}
 		for _, missing := range page.missing {
 			backlog := c.backlogs[missing.Code]

@@ -8,6 +8,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
@@ -32,6 +33,8 @@ type FragmentCursor struct {
 	LossToken uint64 `cbor:"4,keyasint,omitempty"`
 	// CommitCount is that of the shard's state before the scan. While it is the same, the open epochs have no stripe that the scan has not seen.
 	CommitCount uint64 `cbor:"5,keyasint,omitempty"`
+	// Seen has the pages of the scan that reach into the open epochs.
+	Seen []shard.StripeRange `cbor:"6,keyasint,omitempty"`
 }
 
 func (f Fragments) makeCursorKey() []byte { return metastore.SpaceRepair.MakeGroupKey(f.Group, 'f') }
