@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -59,6 +60,10 @@ func (n *Node) createFragmentHolder() {
 		Endpoint: n.Endpoint, Control: n.Control, Client: n.Fragments, Repair: n.Repair, Pace: n.paceFragments,
 		MemoryBytes: n.getPacedCodingBytes(), ReadMemoryBytes: n.getRepairMemoryBytes(), Logger: n.config.Logger, Registerer: n.activity,
 	})
+}
+
+func (n *Node) checkReference(space chunkstore.SpaceID, stored chunk.Reference) error {
+	return errors.Join(n.Repair.GetStore().CheckReference(space, stored), n.Holder.CheckReference(space, stored))
 }
 
 func (n *Node) recordLostBody(batch *pebble.Batch, space chunkstore.SpaceID, id chunk.ID) {

@@ -244,7 +244,7 @@ func (n *Node) openStorage() (err error) {
 		FileSystem: n.environment.BodyFileSystem, Directories: directories, Node: n.Endpoint.Node(), NodeName: config.Name, Maps: n.Control,
 		Reserve: config.Reserve, Metadata: n.Metadata, Logger: config.Logger, Registerer: n.Registry,
 		OnBodyLost: n.recordLostBody, OnBodiesLost: n.recordLostBodies, OnBodyAdopted: n.recordAdoptedBody,
-		CheckReference:       n.Repair.GetStore().CheckReference,
+		CheckReference:       n.checkReference,
 		MetadataDeviceNumber: dataVolume.DeviceNumber, LacksMetadataSpace: n.Space.LacksSpace,
 		PaceMove: func(ctx context.Context, class chunkstore.Class, byteCount, bodyCount int64, move func() error) error {
 			return n.Repair.Pacer.Run(ctx, pace.Work{Class: class, ByteCount: byteCount, BodyCount: bodyCount, MaxDelay: pace.MaxDelay}, move)

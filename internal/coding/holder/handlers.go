@@ -229,7 +229,7 @@ func (s *Service) rehashFragments(ctx context.Context, shard cluster.GroupID, re
 			s.config.Repair.GetStore().GetFragments(shard).InheritBody(reference.ID)
 			err := s.rehashFragment(ctx, shard, reference)
 			if err == nil {
-				err = s.bodies.QuarantineIfMismatched(space, reference)
+				err = s.quarantineIfMismatched(space, reference)
 			}
 			states[index] = convertReadError(err)
 			return nil

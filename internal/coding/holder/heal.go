@@ -73,6 +73,8 @@ func (h *healing) startJobs(ctx context.Context, missing []fragments.Expected) e
 	s, request := h.service, &fragments.StripesRequest{Shard: h.shard}
 	for _, expected := range missing {
 		request.IDs = append(request.IDs, expected.Reference.ID.GetStripeID())
+		// The survey would count a fragment with another hash. The usual error says that there is none.
+		_ = s.quarantineIfMismatched(h.local.Space, expected.Reference)
 	}
 	response, err := s.config.Client.GetStripes(ctx, request)
 	if err != nil {

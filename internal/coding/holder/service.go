@@ -60,7 +60,8 @@ type Service struct {
 	// for later ones, of any node, so it cannot deadlock.
 	fetches, decodes, reads *fragments.Budget
 	// custody orders the answers with which the node confirms that it keeps a fragment, which read-lock it, with deletions.
-	custody sync.RWMutex
+	custody    sync.RWMutex
+	mismatches mismatchSet
 
 	mutex   sync.Mutex
 	workers map[cluster.GroupID]*worker
