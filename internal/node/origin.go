@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -15,11 +16,13 @@ import (
 
 // The origin file in the metadata directory names its own birth time, which no copy of it has. It is replaced regularly,
 // because a restore may write into the existing file, or skip one that has not changed.
+// A second line names the birth time of the directory, which differs in a copy by hard links. Release 0.4.0 ignores it.
 const (
-	originFileName      = "origin"
-	originFormat        = "kavrel-origin-1 %d\n"
-	originRenewalPeriod = time.Minute
-	maxOriginFileBytes  = 64
+	originFileName        = "origin"
+	originFormat          = "kavrel-origin-1 %d\n"
+	originDirectoryFormat = "directory %d\n"
+	originRenewalPeriod   = time.Minute
+	maxOriginFileBytes    = 128
 )
 
 // originFile is the origin file of one metadata directory.
@@ -54,10 +57,16 @@ func (o originFile) compareBirthTime() (isEqual, isKnown bool) {
 		return false, false
 	}
 	defer file.Close()
-	var recordedUnixNano int64
-	_, scanErr := fmt.Fscanf(io.LimitReader(file, maxOriginFileBytes), originFormat, &recordedUnixNano)
-	birthTime, err := o.readBirthTime(o.getPath())
-	return birthTime.UnixNano() == recordedUnixNano, scanErr == nil && err == nil
+	lines := bufio.NewReader(io.LimitReader(file, maxOriginFileBytes))
+	compareLine := func(format, path string) (isEqual, isKnown bool) {
+		var recordedUnixNano int64
+		_, scanErr := fmt.Fscanf(lines, format, &recordedUnixNano)
+		birthTime, err := o.readBirthTime(path)
+		return birthTime.UnixNano() == recordedUnixNano, scanErr == nil && err == nil
+	}
+	isEqual, isKnown = compareLine(originFormat, o.getPath())
+	isSameDirectory, isDirectoryKnown := compareLine(originDirectoryFormat, o.directory)
+	return isEqual && (isSameDirectory || !isDirectoryKnown), isKnown
 }
 
 // renew leaves no file that isCopy accepts, because each later start would take that for a new copy.
@@ -79,6 +88,9 @@ func (o originFile) replace() error {
 	birthTime, err := o.readBirthTime(temporaryPath)
 	if err == nil {
 		_, err = fmt.Fprintf(file, originFormat, birthTime.UnixNano())
+		if directoryTime, directoryErr := o.readBirthTime(o.directory); err == nil && directoryErr == nil {
+			_, err = fmt.Fprintf(file, originDirectoryFormat, directoryTime.UnixNano())
+		}
 	} else if errors.Is(err, errors.ErrUnsupported) {
 		err = nil
 	}
@@ -86,6 +98,14 @@ func (o originFile) replace() error {
 		return err
 	}
 	return errors.Join(o.fileSystem.Rename(temporaryPath, o.getPath()), metastore.SyncDirectory(o.fileSystem, o.directory))
+}
+
+// passVerdict gives successor, in the directory that will replace that of o, the same results. After an error it gives no evidence.
+func (o originFile) passVerdict(successor originFile) error {
+	if o.isOriginal() {
+		return successor.replace()
+	}
+	return o.fileSystem.Link(o.getPath(), successor.getPath())
 }
 
 // isMetadataCopied reports whether the metadata directory was copied since the node last ran.

@@ -24,6 +24,7 @@ func TestOriginFileDetectsEachRestoreFromFiles(t *testing.T) {
 		"rm -r data && mkdir data && tar -C backup -c . | tar -C data -x": true,
 		"cp -a backup/. data/":                                            true,
 		"cmp -s backup/origin data/origin || cp -a backup/origin data/":   true,
+		"cp -al data links && rm -r data && mv links data":                true,
 		"chmod -R u+w data && touch data/origin && ln data/origin link":   false,
 		"mv data renamed && ln -s renamed data":                           false,
 		"rm data/origin":                                                  false,
@@ -47,6 +48,10 @@ func TestOriginFileDetectsEachRestoreFromFiles(t *testing.T) {
 			require.False(t, origin.isCopy())
 			runCommand(command)
 			require.Equal(t, isCopy, origin.isCopy())
+			salvaged := originFile{vfs.Default, filepath.Join(root, "salvaged"), readBirthTime}
+			runCommand("mkdir salvaged")
+			_ = origin.passVerdict(salvaged) // It fails without a file.
+			require.Equal(t, []bool{isCopy, origin.isOriginal()}, []bool{salvaged.isCopy(), salvaged.isOriginal()})
 			require.NoError(t, origin.renew())
 			require.False(t, origin.isCopy())
 		})

@@ -96,8 +96,8 @@ func (n *Node) salvageMetadata() error {
 // finishSalvage marks the new database as complete or, after err, deletes it.
 func (n *Node) finishSalvage(err error) error {
 	if err == nil {
-		// A hard link keeps the birth time. Without the file, the start has no evidence of a copy.
-		_ = n.environment.MetadataFileSystem.Link(n.getOriginFile(metadataDirectoryName).getPath(), n.getOriginFile(unfinishedDatabaseName).getPath())
+		// Without the file, the start has no evidence of a copy.
+		_ = n.getOriginFile(metadataDirectoryName).passVerdict(n.getOriginFile(unfinishedDatabaseName))
 		// This precedes the rename of the source, because the previous release deletes the unfinished directory at its start.
 		err = multiraft.MoveQuarantineFiles(n.environment.MetadataFileSystem, n.getDataPath(unfinishedDatabaseName), n.getDataPath(metadataDirectoryName))
 	}
