@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ type segmentAudit struct {
 	deadRanges []extent
 	// overheadBytes is the size of the footer and of the headers of live bodies.
 	overheadBytes int64
+	// punchedRows are those of liveRows whose range has a hole, as in an image from after their deletion.
+	punchedRows []indexRow
 }
 
 func (r segmentRow) getCopyCount() int64 { return r.BodyCount + r.QuarantinedCount }
@@ -75,6 +78,13 @@ func (m *maintenance) auditSegment(segment *segment) error {
 	} else if err != nil || audit == nil && segment.row.Load() != row {
 		return err
 	}
+	if audit != nil {
+		segment.mayBePunched.Store(false)
+		for _, punched := range audit.punchedRows {
+			// That quarantines the copy unless the file system stores its zeros as a hole.
+			m.catalog.isIntactCopy(tableIndex, punched)
+		}
+	}
 	record, last := &auditRecord{copyCount: row.getCopyCount()}, segment.lastAudit.Load()
 	// Data that outlasts a punch is on a volume without holes.
 	isPunchIneffective := last != nil && last.hasAddedGarbage && last.copyCount == record.copyCount
@@ -96,7 +106,7 @@ func (m *maintenance) auditSegment(segment *segment) error {
 	return nil
 }
 
-// readAudit returns nil if the segment has no deleted body, or if the file does not list every copy that row counts.
+// readAudit returns nil if the segment has no deleted body and no hole, or if the file does not list every copy that row counts.
 // A sealed segment gains no copy, so finding that many proves that no row names any other range, now or later.
 func (v *volume) readAudit(segment *segment, row segmentRow) (*segmentAudit, error) {
 	file, err := v.openSegment(v.lifetime, classMaintenance, segment.id)
@@ -108,7 +118,14 @@ func (v *volume) readAudit(segment *segment, row segmentRow) (*segmentAudit, err
 	if err == nil && !hasFooter {
 		entries, err = segment.scanEntries(file, row.End)
 	}
-	if err != nil || int64(len(entries)) <= row.getCopyCount() {
+	if err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	holeOffset := int64(math.MaxInt64)
+	if segment.mayBePunched.Load() {
+		holeOffset, err = file.findHole(0)
+	}
+	if err != nil || int64(len(entries)) <= row.getCopyCount() && holeOffset >= entries[len(entries)-1].getEnd() {
 		return nil, err
 	}
 	liveRows, err := v.catalog.findLiveRows(segment, row, entries)
@@ -138,6 +155,14 @@ func (v *volume) readAudit(segment *segment, row segmentRow) (*segmentAudit, err
 		}
 		keepRange(entry.offset, entry.getEnd())
 		audit.liveRows = append(audit.liveRows, liveRows[index]...)
+		if holeOffset < entry.offset {
+			if holeOffset, err = file.findHole(entry.offset); err != nil {
+				return nil, err
+			}
+		}
+		if holeOffset < entry.getEnd() {
+			audit.punchedRows = append(audit.punchedRows, liveRows[index]...)
+		}
 	}
 	// A link that was added meanwhile would not be in the count, and its source may have been deleted since.
 	if current := segment.getRow(); int64(len(audit.liveRows)) != row.getCopyCount() || current != row && current.LinkCount+row.LinkCount > 0 {

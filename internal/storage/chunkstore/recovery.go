@@ -11,8 +11,9 @@ func (v *volume) recoverSegments(found *label, isWritable bool) error {
 	for _, file := range files {
 		if segment := v.catalog.getSegment(file.id); segment != nil && segment.disk == v.getDiskID() {
 			segment.setName(file)
-			// The disk may have returned to an image with fewer holes.
+			// The disk may have returned to an image with fewer holes, or with more.
 			segment.lastAudit.Store(nil)
+			segment.mayBePunched.Store(true)
 		}
 	}
 	var deferred []*segment

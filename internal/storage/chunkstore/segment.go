@@ -62,6 +62,8 @@ type segment struct {
 	lastAudit atomic.Pointer[auditRecord]
 	// hasHungAudit means that the disk hung during an audit, as each one would at a bad sector that fails slowly.
 	hasHungAudit atomic.Bool
+	// mayBePunched means that no audit has looked for holes in the live bodies since the disk was attached.
+	mayBePunched atomic.Bool
 }
 
 func (s *segment) getRow() segmentRow { return *s.row.Load() }
