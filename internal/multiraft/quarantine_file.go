@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -22,6 +23,9 @@ const (
 	quarantineDirectoryName = "quarantine"
 	quarantineFileSuffix    = ".sst"
 	recordKey               = "\x00"
+	// sizeMarker precedes the file's size in its name. A table is read from its end, and a truncated one could end
+	// with a footer that a client has put into a row. A name of release 0.4.0 has no size.
+	sizeMarker = "-size-"
 )
 
 const (
@@ -33,6 +37,7 @@ const (
 
 // QuarantinedReplica describes the saved rows of a replica.
 type QuarantinedReplica struct {
+	// FileName is not stored.
 	FileName string          `cbor:"1,keyasint,omitempty"`
 	Node     cluster.NodeID  `cbor:"2,keyasint,omitempty"`
 	Group    cluster.GroupID `cbor:"3,keyasint,omitempty"`
@@ -113,9 +118,9 @@ func saveReplica(store *metastore.Store, record QuarantinedReplica) error {
 		// The replica was destroyed or never had state.
 		return nil
 	}
-	record.FileName = fmt.Sprintf("group-%s-%s%s", record.Group, GenerateQuarantineLabel(), quarantineFileSuffix)
+	name := fmt.Sprintf("group-%s-%s", record.Group, GenerateQuarantineLabel())
 	if record.Cause == CauseReplaced && len(record.Unreadable) == 0 {
-		record.FileName = IntactFilePrefix + record.FileName
+		name = IntactFilePrefix + name
 	}
 	temporaryPath := getQuarantinePath(store, "unfinished-"+fileSystem.PathBase(store.Directory))
 	writer, err := createTableFile(store, temporaryPath, vfs.WriteCategoryUnspecified)
@@ -128,7 +133,11 @@ func saveReplica(store *metastore.Store, record QuarantinedReplica) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(fileSystem.Rename(temporaryPath, getQuarantinePath(store, record.FileName)),
+	info, err := fileSystem.Stat(temporaryPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.Rename(temporaryPath, getQuarantinePath(store, fmt.Sprint(name, sizeMarker, info.Size(), quarantineFileSuffix))),
 		metastore.SyncDirectory(fileSystem, directory), metastore.SyncDirectory(fileSystem, fileSystem.PathDir(directory)))
 }
 
@@ -143,7 +152,17 @@ var errEndOfPage = errors.New("end of page")
 // scanQuarantineFile passes the rows in [start, end) to visit. A nil end is unbounded.
 func (h *Host) scanQuarantineFile(fileName string, start, end []byte, visit func(key, value []byte) error) error {
 	store := h.config.Metadata
-	return h.scanTableFile(getQuarantinePath(store, store.Options.FS.PathBase(fileName)), start, end, visit)
+	path := getQuarantinePath(store, store.Options.FS.PathBase(fileName))
+	if _, expectedSize, hasSize := strings.Cut(strings.TrimSuffix(fileName, quarantineFileSuffix), sizeMarker); hasSize {
+		info, err := store.Options.FS.Stat(path)
+		if err != nil {
+			return err
+		}
+		if fmt.Sprint(info.Size()) != expectedSize {
+			return fmt.Errorf("%s has %d bytes, expected %s", path, info.Size(), expectedSize)
+		}
+	}
+	return h.scanTableFile(path, start, end, visit)
 }
 
 func (h *Host) scanTableFile(path string, start, end []byte, visit func(key, value []byte) error) error {
