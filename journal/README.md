@@ -169,6 +169,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [An outage of the intact voter decided a mismatch for the wrong state](bug-outage-decides-a-mismatch.md)
 - [The control group served a state that was known to differ](bug-control-group-serves-a-mismatch.md)
 - [A log from before an upgrade was listed as unproven](bug-upgraded-log-is-unproven.md)
+- [Punched bodies and mismatched fragments counted, and a truncated table was read](bug-bad-copies-pass-their-checks.md)
 - [A wrong leader replaced two voters that failed minutes apart](bug-last-two-voters-are-compared-late.md)
 - [A node led one term twice](bug-term-is-led-twice.md)
 - [An old copy of a data directory evicted the running node](bug-old-copy-evicts-running-node.md)

@@ -43,11 +43,8 @@ All are from reading, unless they say otherwise.
 - First PUTs into many empty buckets may delay a split's cut without a bound.
 - A second clean stop replaces the tickets that an unused token still names.
 - One voter's unproven log stops its shard's fragment collection, and may stall a drain.
-- A body disk that is restored forward after being restored backward may count punched bodies.
-- A mismatched fragment that healing has not replaced counts again within a minute.
 - After SIGKILL, a thread that is stuck in I/O should still hold the ports and the data directory's lock.
 - A damaged file in `quarantine/` may block a recovery, and a restart inside the process repeats no mount check.
-- A quarantine table that is truncated exactly at a footer which a client chose would be read from that footer.
 - The fence of a revocation can spend all its parallel calls on unavailable shards.
 - A change of the default encryption gives open uploads 503.
 - `status` briefly said AT RISK during a split without a fault, and a resumed node ignored a new quota in 8 of 8 uploads. Both were seen.

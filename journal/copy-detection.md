@@ -14,7 +14,8 @@ Each earlier fix looked for the difference afterwards, among the peers. But a re
 | A new directory from `cp -a` or tar | detected | detected |
 | `cp -a` over the existing files | missed: the file and its content are unchanged | detected |
 | A tool that skips unchanged files | missed | detected |
-| Hard links (`cp -al`), or a snapshot of the volume | missed | missed |
+| Hard links (`cp -al`) | missed | detected, by the birth time of the directory |
+| A snapshot of the volume | missed | missed |
 
 So the node replaces it at each start and once a minute. It writes and syncs a new file and renames that, so a power loss leaves one that matches.
 It replaces the file only after the start has synced its verdict into each replica's rows; in the other order, a crash would turn a copy into an original.
@@ -27,7 +28,7 @@ It replaces the file only after the start has synced its verdict into each repli
 | The device's serial number, for snapshots restored to a new volume | Not built. It could not be tested here, and a false alarm on two of three nodes would stop their shards. |
 | Trust an original directory, and skip the full check after a reboot | Rejected. A rollback in place beside an absent voter then loses a write. |
 
-macOS lets a copy keep its birth time, so nothing is detected there. A salvage hard-links the file into the new database, which keeps the verdict.
+macOS lets a copy keep its birth time, so nothing is detected there. A salvage makes a new directory. It writes a new file there for an original, and links that of a copy, which keeps the verdict.
 The file exists from cluster version 4 on, so a release that would not replace it never meets one.
 
 ## Moving a whole cluster
@@ -55,7 +56,8 @@ for its predecessor.
 
 ## What remains
 
-- A snapshot of the volume, a rollback in place and a copy by hard links keep the birth time. They get the full check, as before.
+- A snapshot of the volume and a rollback in place keep the birth times. They get the full check, as before. Such a majority has, byte for byte, the disks of one that lost power
+  at the time of the snapshot, which must serve. Only a device's serial number could tell a new volume, and a live migration of storage changes that too.
 - All voters of an earlier membership, restored together, pass as a moved cluster until they reach a later node.
 - A copy takes over if every other voter of one of its groups has lost contact with the original. That is how a move from a dead machine looks.
   A volume snapshot that has a token needs only its holders.

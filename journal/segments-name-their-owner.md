@@ -42,7 +42,12 @@ Real file systems rename atomically, and it now draws one outcome for both.
 
 ## What remains
 
-A cloned cluster has the same cluster ID and node names, so it accepts the original's disks. The probe of a hung directory is one `stat` of its path.
+A cloned cluster has the same cluster ID and node names, so it accepts the original's disks, and deletes the bodies that it does not refer to.
+A clone that starts with such a disk has the same bytes as a cluster whose metadata was restored beside its current body disks, which must use them.
+A token in the label that each detected copy draws anew was considered, and not built: it misses that case and every clone from volume snapshots, and it refuses
+the node's own disk if that was absent at the copy's first start. A clone needs a command that gives it another cluster ID.
+
+The probe of a hung directory is one `stat` of its path.
 If that hangs too, as it can on a network or FUSE file system, the directory still needs a restart.
 
 ## Tests
