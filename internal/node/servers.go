@@ -20,6 +20,9 @@ const adminIdleTimeout = time.Minute
 // One with a request in progress takes about 45 KiB, and twice that with TLS.
 const memoryPerS3Connection = 128 << 10
 
+// minS3ConnectionCount is the limit at the lowest --memory. Only a simulated node has less memory.
+const minS3ConnectionCount = 1024
+
 // removalAnswerTimeout is how long a removed node lets its admin requests finish.
 const removalAnswerTimeout = 3 * time.Second
 
@@ -33,7 +36,7 @@ func (n *Node) startServers() error {
 func (n *Node) startS3Server() (err error) {
 	config := n.config
 	n.registerAuditMetrics()
-	connectionCount := int(config.MemoryBytes / memoryPerS3Connection)
+	connectionCount := max(int(config.MemoryBytes/memoryPerS3Connection), minS3ConnectionCount)
 	if config.TLSCertificateFile != "" {
 		connectionCount /= 2
 	}

@@ -1,7 +1,9 @@
 package process
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -59,16 +61,23 @@ func TestClientsCannotUseUpTheDescriptors(t *testing.T) {
 	const descriptorLimit = 4096
 	runWrappedCluster(t, fmt.Sprint("ulimit -n ", descriptorLimit), func(ctx context.Context, bed *testbed.Testbed) error {
 		node := bed.GetNode(0)
-		var last net.Conn
+		var connections []net.Conn
 		for range descriptorLimit {
 			connection, err := net.Dial("tcp", node.S3Address)
 			require.NoError(t, err)
 			defer connection.Close()
-			last = connection
+			connections = append(connections, connection)
 		}
-		// Without a free descriptor, this connection would stay in the listener's queue.
-		require.NoError(t, last.SetReadDeadline(time.Now().Add(15*time.Second)))
-		_, err := last.Read(make([]byte, 1))
+		first, last := connections[0], connections[descriptorLimit-1]
+		// Without a free descriptor, the last connection would stay in the listener's queue.
+		deadline := time.Now().Add(15 * time.Second)
+		require.NoError(t, errors.Join(first.SetDeadline(deadline), last.SetDeadline(deadline)))
+		_, err := io.WriteString(last, "GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+		require.NoError(t, err)
+		statusLine, err := bufio.NewReader(last).ReadString('\n')
+		require.NoError(t, err)
+		require.Equal(t, "HTTP/1.1 403 Forbidden\r\n", statusLine)
+		_, err = first.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
 		_, err = newGenerator(ctx, bed, listOtherEndpoints(bed, node), 3)
 		return err
