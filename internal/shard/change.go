@@ -32,6 +32,7 @@ func (t *transaction) storeVersion(n name, row *versionRow) {
 		return
 	}
 	t.set(makeHistoryKey(t.shard, n, row.Sequence), row)
+	t.historyGaps.excludeSequence(n, row.Sequence)
 	if !row.HasVersionID {
 		t.set(tableNull.makeNameKey(t.shard, n), row.Sequence)
 	}

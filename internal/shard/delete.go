@@ -9,6 +9,9 @@ func (t *transaction) deleteItems(operation *object.Delete) *object.Result {
 	if failure := checkItemCount(len(operation.Items), object.MaxPageSize); failure != nil {
 		return newFailure(failure)
 	}
+	if len(operation.Items) > 1 {
+		t.historyGaps = historyGaps{}
+	}
 	results := make([]object.DeleteResult, len(operation.Items))
 	for index := range operation.Items {
 		results[index] = t.deleteItem(&operation.Items[index], operation.BypassesGovernance)

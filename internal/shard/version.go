@@ -74,6 +74,9 @@ func (v *view) scanHistory(n name, limit object.Sequence) iter.Seq[*versionRow] 
 
 // findInHistory returns the first row that scanHistory yields, or nil.
 func (v *view) findInHistory(n name, limit object.Sequence) *versionRow {
+	if v.historyGaps != nil {
+		return v.findAcrossGaps(n, limit-1)
+	}
 	for row := range v.scanHistory(n, limit) {
 		return row
 	}

@@ -25,7 +25,9 @@ type view struct {
 	tracker *rowdigest.Tracker
 	// ownership is set by loadOwnership.
 	ownership keyOwnership
-	err       error
+	// historyGaps is nil except during a command that may look one key up many times.
+	historyGaps historyGaps
+	err         error
 }
 
 // readConsistently calls read with a view that concurrent writes do not change.
@@ -82,7 +84,12 @@ func (v *view) decode(value []byte, row any) bool { return v.check(codec.Unmarsh
 
 // newIterator returns an unpositioned iterator over the keys that start with prefix, or nil after an error.
 func (v *view) newIterator(prefix []byte) *pebble.Iterator {
-	options := &pebble.IterOptions{LowerBound: prefix, UpperBound: metastore.GetPrefixEnd(prefix)}
+	return v.newRangeIterator(prefix, metastore.GetPrefixEnd(prefix))
+}
+
+// newRangeIterator is newIterator for the keys from start up to and excluding end.
+func (v *view) newRangeIterator(start, end []byte) *pebble.Iterator {
+	options := &pebble.IterOptions{LowerBound: start, UpperBound: end}
 	var iterator *pebble.Iterator
 	var err error
 	if v.frozen != nil {
