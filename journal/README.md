@@ -549,6 +549,14 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Idle connections to the admin address blocked the probes](bug-idle-connections-block-probes.md)
 - [Admin clients that read no response blocked the probes](bug-unread-responses-block-probes.md)
 - [Ordinary input took a node to five times its memory](bug-input-exceeds-memory.md)
+- [A burst of bucket requests took five times `--memory`](bug-bucket-requests-exceed-memory.md)
+- [Idle S3 connections locked out new clients](bug-idle-connections-lock-out-clients.md)
+- [Without `CAP_NET_ADMIN`, a graceful stop reset connections](bug-stop-needs-a-capability.md)
+- [An idle cluster refused a large import as an overload](bug-large-import-is-refused.md)
+- [Bucket settings left no space for access keys](bug-bucket-settings-lock-out-keys.md)
+- [The second site's memory exceeded `--memory`](bug-malloc-arenas-exceed-memory.md)
+- [Slow clients took memory outside every budget](bug-slow-clients-exceed-memory.md)
+- [One DeleteObjects stalled a shard after many versions were deleted](bug-deleted-versions-stall-a-shard.md)
 - [Concurrent DeleteObjects calls exceeded the memory limit](bug-parallel-deletions-exceed-memory.md)
 - [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)
 - [Valid requests failed behind nginx](bug-nginx-refuses-valid-requests.md)

@@ -1,6 +1,6 @@
 # nginx closed a download at 16 kB/s
 
-Found by an independent test of the clients. Partly fixed.
+Found by an independent test of the clients.
 
 ## Cause
 
@@ -11,7 +11,7 @@ nginx has no directive for `TCP_NOTSENT_LOWAT`.
 
 `send_timeout` is 10 minutes. A client that stops reading keeps its temporary file for that long.
 
-## What remains
+## The node's timeout
 
 nginx [streams a response over 128 MiB](bug-restart-cuts-slow-download.md), so its pause reaches the node, which closes the connection after a minute.
 Each case ran once on loopback, reading slowly for 240 s:
@@ -28,6 +28,12 @@ The last row is just above the node's limit of 4.4 kB/s. The suspected cause is 
 The manual sets the sysctl, which the file cannot. `sndbuf` was rejected: it is a partial fix, and limits every site on that port to about
 512 KiB per round trip. A longer timeout in the node was rejected too, because each paused download would hold gateway memory ten times as long.
 
+That was revised. Bytes in the buffers of a client or proxy are progress that the node cannot see, so each 256 KiB that was sent adds a minute to the
+timeout, less the time that has passed, up to the 10 minutes of nginx. A download that has been in one write for a minute releases all content but that piece, and reads it again later.
+With that, 140 MiB through nginx outlasted 80 s at 5 kB/s without the sysctl, in one run, and the manual no longer sets it.
+
+A stalled download now keeps its connection and up to 256 KiB for up to 10 minutes, and can delay a stop for as long. A buffer that takes over 2.5 MiB in one step still needs more than 4.4 kB/s.
+
 ## Tests
 
-`process.TestNginxDoesNotCloseASlowDownload`. `TestKnownIssueSlowLargeDownloadThroughNginxIsClosed` shows what remains.
+`process.TestNginxDoesNotCloseASlowDownload`. `s3api.TestDownloadAtTheLowestRateIsNotCutBetweenLargeReads`, `s3api.TestEarlierBytesExtendTheWriteTimeoutOnlyUpToItsLimit` and `gateway.TestPausedDownloadHoldsOnePieceAndThenContinues`.
