@@ -164,3 +164,52 @@ func TestRepeatedImportOfAReplicaFollowsDeletions(t *testing.T) {
 		require.Equal(t, source.describeVersion("key", ""), restored.describeVersion("key", ""), "after change %d", index)
 	}
 }
+
+func TestImportThroughTheS3APIKeepsAPrivateACL(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, t.TempDir())
+	s.runCommands("kavrel bucket create photos")
+	store := openVersionedStore(s.target)
+	store.put("private", []byte("text"), minio.PutObjectOptions{UserMetadata: map[string]string{"x-amz-acl": "private"}})
+	store.put("public", []byte("text"), minio.PutObjectOptions{UserMetadata: map[string]string{"x-amz-acl": "public-read"}})
+	store.putText("without-acl", "text")
+	for range 2 {
+		bucket := s.openAsOtherStore(nil)
+		entries, err := bucket.ListPage(t.Context(), "", "", 10)
+		require.NoError(t, err)
+		require.Len(t, entries, 3)
+		for _, entry := range entries {
+			version, _, err := bucket.Describe(t.Context(), &entry)
+			require.NoError(t, err)
+			require.Equal(t, entry.Key == "private", version.Attributes.IsPrivate, entry.Key)
+			require.False(t, version.Attributes.IsPublic, entry.Key)
+		}
+		require.NoError(t, store.client.EnableVersioning(t.Context(), store.bucket))
+	}
+}
+
+func TestOtherStoreComparesOnlyTheStampsOfOneSource(t *testing.T) {
+	t.Parallel()
+	other := startMinIO(t)
+	other.createLockedBucket()
+	putVersion := func(bucket remote.Bucket, key string, sequence object.Sequence, stamp uint64, isPrivate bool) {
+		version := &destination.Version{Key: key, Stamp: stamp}
+		version.Sequence, version.HasVersionID, version.Attributes.IsPrivate = sequence, true, isPrivate
+		require.NoError(t, bucket.PutVersion(t.Context(), version, func(context.Context, int64, int64) (io.ReadCloser, error) { return http.NoBody, nil }))
+	}
+	first, second := other.openAsOtherStore(&cluster.Bucket{ID: 1}), other.openAsOtherStore(&cluster.Bucket{ID: 2})
+	keys := []string{"deleted", "private", "reverted"}
+	for _, key := range keys {
+		putVersion(first, key, 5, 100, false)
+	}
+	putVersion(first, "reverted", 6, 100, false)
+	for _, test := range []struct {
+		source               remote.Bucket
+		expectedVersionCount int
+	}{{first, 4}, {second, 7}} {
+		require.NoError(t, test.source.DeleteVersion(t.Context(), object.VersionName{Key: "deleted", Sequence: 5}, object.DeletedState{}, 10))
+		putVersion(test.source, "private", 5, 10, true)
+		putVersion(test.source, "reverted", 5, 10, false)
+		require.Len(t, other.listVersions(""), test.expectedVersionCount)
+	}
+}

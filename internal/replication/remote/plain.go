@@ -164,7 +164,7 @@ func (b *plainBucket) searchHistory(ctx context.Context, version *destination.Ve
 		if err != nil {
 			return history, err
 		}
-		stored := parseOrigin(header)
+		stored := parseOrigin(header, b.sourceID)
 		if stored.Sequence < version.Sequence && stored.IsLate && !version.IsDeleteMarker {
 			continue
 		} else if stored.Sequence < version.Sequence {
@@ -234,7 +234,7 @@ func (b *plainBucket) PutVersion(ctx context.Context, version *destination.Versi
 	case version.IsDeleteMarker:
 		err = b.addDeleteMarker(ctx, version.Key)
 	default:
-		if err = b.putObject(ctx, version, newOrigin(version, history.isLate), open); err == nil && history.latest != nil {
+		if err = b.putObject(ctx, version, newOrigin(version, b.sourceID, history.isLate), open); err == nil && history.latest != nil {
 			err = b.repeatVersion(ctx, history.latest)
 		}
 	}
@@ -287,7 +287,7 @@ func (b *plainBucket) DeleteVersion(ctx context.Context, name object.VersionName
 	}
 	if isAbsent(err) || errors.Is(convertPlainError(err, true), destination.ErrVersionRefused) {
 		return nil
-	} else if stored := parseOrigin(header); err == nil && stored.Sequence != 0 && stored.Stamp <= stamp {
+	} else if stored := parseOrigin(header, b.sourceID); err == nil && stored.Sequence != 0 && stored.Stamp <= stamp {
 		err = b.addDeleteMarker(ctx, name.Key)
 	}
 	return convertPlainError(err, true)

@@ -26,6 +26,10 @@ import (
 // dateShift derives a sequence from a date in milliseconds. The result is below those of a bucket's first term until 2109.
 const dateShift = 8
 
+// Each release of Kavrel lists kavrelOwnerID as the owner of its objects, and answers a HEAD that has storedACLName as
+// a parameter with a header of that name. Another store may refuse the parameter.
+const kavrelOwnerID, storedACLName = "kavrel", "x-kavrel-acl"
+
 func (b *plainBucket) Inspect(ctx context.Context) (*cluster.Bucket, error) {
 	if cached := b.inspected.Load(); cached != nil {
 		return cached, nil
@@ -72,7 +76,7 @@ func (b *plainBucket) ListPage(ctx context.Context, prefix, startAfter string, c
 		if summary.IsDeleteMarker = listed.IsDeleteMarker; listed.IsDeleteMarker {
 			summary.Size, summary.ETag = 0, ""
 		}
-		entries = append(entries, Entry{Key: listed.Key, VersionID: listed.VersionID, Summary: summary})
+		entries = append(entries, Entry{Key: listed.Key, VersionID: listed.VersionID, Summary: summary, HasKavrelOwner: listed.Owner.ID == kavrelOwnerID})
 	}
 	// Some stores list the delete markers of a page apart from its versions.
 	slices.SortStableFunc(entries, compareListedEntries)
@@ -108,7 +112,7 @@ func (b *plainBucket) readOrigins(ctx context.Context, entries []Entry) error {
 				if isAbsent(err) {
 					return nil
 				}
-				if origin := parseOrigin(header); origin.Sequence != 0 && strconv.FormatInt(origin.Size, 10) == header.Get("Content-Length") {
+				if origin := parseOrigin(header, b.sourceID); origin.Sequence != 0 && strconv.FormatInt(origin.Size, 10) == header.Get("Content-Length") {
 					origin.IsNoncurrent = entry.Summary.IsNoncurrent
 					entry.Summary, entry.HasOrigin = origin.Summary, true
 				}
@@ -164,7 +168,11 @@ func (b *plainBucket) Describe(ctx context.Context, entry *Entry) (*destination.
 	if err != nil {
 		return nil, nil, err
 	}
-	header, err := b.headObject(ctx, entry.Key, entry.VersionID)
+	request := objectRequest{method: http.MethodHead, key: entry.Key, versionID: entry.VersionID}
+	if entry.HasKavrelOwner {
+		request.subresource = storedACLName
+	}
+	header, err := b.callObject(ctx, request, nil)
 	if isAbsent(err) {
 		return nil, nil, b.checkUnlisted(ctx, record, entry)
 	} else if err != nil {
@@ -172,12 +180,13 @@ func (b *plainBucket) Describe(ctx context.Context, entry *Entry) (*destination.
 	}
 	eTag := getETag(header)
 	if entry.HasOrigin {
-		version.Version = parseOrigin(header).Version
+		version.Version = parseOrigin(header, b.sourceID).Version
 		version.Summary = entry.Summary
 	} else if eTag != entry.Summary.ETag {
 		return nil, nil, object.ErrVersionChanged
 	}
 	version.Attributes.Metadata = parseMetadata(header)
+	version.Attributes.IsPrivate = version.Attributes.IsPrivate || header.Get(storedACLName) == "private"
 	if !entry.HasOrigin {
 		if version.Attributes.Lock, err = b.getLock(ctx, record, entry, header); err != nil {
 			return nil, nil, err

@@ -87,7 +87,7 @@ func (b *plainBucket) putWhole(ctx context.Context, version *destination.Version
 func (b *plainBucket) putInParts(ctx context.Context, version *destination.Version, header http.Header, open destination.OpenContent) (info minio.UploadInfo, err error) {
 	core, name := minio.Core{Client: b.client}, object.VersionName{Key: version.Key, Sequence: version.Sequence}
 	// The stamp grows with each change in the shard.
-	unstamped := parseOrigin(header)
+	unstamped := parseOrigin(header, b.sourceID)
 	unstamped.Stamp = 0
 	upload := b.uploads.take(name)
 	if upload != nil && (upload.origin != unstamped.encode() || !slices.Equal(upload.tags, version.Attributes.Tags)) {

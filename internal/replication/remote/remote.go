@@ -41,6 +41,8 @@ type Entry struct {
 	HasOrigin bool `cbor:"4,keyasint,omitempty"`
 	// IsSequenceDerived means that the Sequence depends on the key's other versions, so a later listing may have another.
 	IsSequenceDerived bool `cbor:"5,keyasint,omitempty"`
+	// HasKavrelOwner means that a remote without cluster.Remote.IsKavrel is a Kavrel cluster, as one before version 5 is.
+	HasKavrelOwner bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Source is a bucket that an import reads. It is safe for concurrent use.
