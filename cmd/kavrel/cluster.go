@@ -193,6 +193,9 @@ func printImportPlan(output io.Writer, plan *adminapi.ImportResult) {
 		if slices.Contains(plan.LifecycleBuckets, bucket.Name) {
 			action += ", and with its lifecycle rules, which expire objects"
 		}
+		if slices.Contains(plan.ReplicaBuckets, bucket.Name) {
+			action += "; a read-only replica, which needs `kavrel replication promote` before a restore of its objects"
+		}
 		rows = append(rows, []any{"bucket", bucket.Name, action})
 	}
 	for _, key := range plan.RestoredKeys {

@@ -18,7 +18,7 @@ import (
 
 const maxConcurrentQueries = 16
 
-// renewBucketIDs gives a new ID to each of buckets, which m lacks, unless the shards have its objects or uploads.
+// renewBucketIDs gives a new ID to each of buckets, which m lacks, unless the shards have its visible or hidden versions, or its uploads.
 // A shard keeps the seal, the revision and the versioning mode of a deleted bucket under its ID.
 // A bucket that keeps its ID and was exported without versioning gets the mode of the shards, which cannot end it.
 func (s *Server) renewBucketIDs(ctx context.Context, m *cluster.Map, buckets map[string]*cluster.Bucket) error {
@@ -46,22 +46,26 @@ func (s *Server) renewBucketIDs(ctx context.Context, m *cluster.Map, buckets map
 	return nil
 }
 
-// inspectLostBucket reports whether any of shards has a version or an upload of bucket. It also
+// inspectLostBucket reports whether any of shards has a visible or hidden version or an upload of bucket. It also
 // returns their newest versioning mode if bucket has none.
 func (s *Server) inspectLostBucket(ctx context.Context, m *cluster.Map, shards []*health.Group, bucket *cluster.Bucket) (bool, cluster.Versioning, error) {
 	needsStates := bucket.GetTargetVersioning() == cluster.VersioningOff
 	states := make([]*object.BucketState, len(shards))
+	probes := []object.Query{{List: &object.ListQuery{Kind: object.ListVersions, Limit: 1}}, {List: &object.ListQuery{Kind: object.ListUploads, Limit: 1}}}
+	if m.ClusterVersion >= cluster.Version5 {
+		probes = append(probes, object.Query{Hidden: &object.HiddenQuery{Limit: 1}})
+	}
 	var isFound atomic.Bool
 	var queries errgroup.Group
 	queries.SetLimit(maxConcurrentQueries)
 	for index, shard := range shards {
 		queries.Go(func() error {
-			for _, kind := range []object.ListKind{object.ListVersions, object.ListUploads} {
+			for _, query := range probes {
 				if isFound.Load() && !needsStates {
 					return nil
 				}
-				query := &object.Query{Bucket: bucket.ID, IncludesBucketState: needsStates, List: &object.ListQuery{Kind: kind, Limit: 1}}
-				result, err := (&keyShard{Group: shard, server: s, clusterMap: m, bucket: bucket}).runQuery(ctx, query)
+				query.Bucket, query.IncludesBucketState = bucket.ID, needsStates
+				result, err := (&keyShard{Group: shard, server: s, clusterMap: m, bucket: bucket}).runQuery(ctx, &query)
 				if err != nil {
 					return err
 				}

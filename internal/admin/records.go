@@ -281,6 +281,9 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 		if restored := exported.Buckets[bucket.Name]; restored != nil && len(restored.LifecycleRules) > 0 {
 			result.LifecycleBuckets = append(result.LifecycleBuckets, bucket.Name)
 		}
+		if restored := exported.Buckets[bucket.Name]; restored != nil && restored.Replica != nil {
+			result.ReplicaBuckets = append(result.ReplicaBuckets, bucket.Name)
+		}
 	}
 	if err := s.renewBucketIDs(ctx, current, selectMissing(exported.Buckets, current.Buckets)); err != nil {
 		return nil, err

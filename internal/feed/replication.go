@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -71,7 +72,11 @@ func (s *Service) ReserveTerm(ctx context.Context, m *cluster.Map, bucket *clust
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	return remote.PutSettings(ctx, &cluster.Bucket{Term: term})
+	// A bucket that has not approved this one gets the term after its approval, before any version.
+	if err := remote.PutSettings(ctx, &cluster.Bucket{Term: term}); !errors.Is(err, destination.ErrForeign) {
+		return err
+	}
+	return nil
 }
 
 // SettingsScope selects what PublishProgress sends of a bucket's settings.

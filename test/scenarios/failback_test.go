@@ -354,3 +354,19 @@ func TestReplicatedDeletionKeepsOtherContentWithItsVersionID(t *testing.T) {
 		require.Len(t, requireAdminCall(t, m, adminapi.ListExtraVersions, modelReplication).Versions, 1)
 	})
 }
+
+func TestImportedReplicaThatARecoveryLostHasItsHiddenVersions(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		export := f.recoverWithoutBucket(func() {
+			m := f.GetMachine(1)
+			f.replicateToSelf(m)
+			f.putObject(m, "key", objectSize)
+			f.waitForModel(m)
+			f.deleteOnlyVersion(m, "key")
+			f.waitForModel(m)
+		})
+		asked := f.GetMachine(0)
+		require.Equal(t, []string{replicaName}, requireAdminCall(t, asked, adminapi.Import, adminapi.ImportRequest{Backup: *export}).ReplicaBuckets)
+		require.Empty(t, *requireAdminCall(t, asked, adminapi.ListOrphanedBuckets, adminapi.Empty{}))
+	})
+}

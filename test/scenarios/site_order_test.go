@@ -233,3 +233,32 @@ func TestPromotionReportsDeferredGrants(t *testing.T) {
 		require.True(t, requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName}).LacksGrants)
 	})
 }
+
+func TestImportNeedsNoTermFromADestinationWithAnotherSource(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		m := f.GetMachine(0)
+		f.replicateToSelf(m)
+		f.waitForModel(m)
+		requireAdminCall(t, m, adminapi.ApproveSource, adminapi.ReplicaRequest{Bucket: replicaName, Source: "0000000000000001/0000000000000001"})
+		requireAdminCall(t, m, adminapi.PrepareImport, adminapi.BucketImport{Bucket: bucketName, Remote: simcluster.SelfRemote.Name, RemoteBucket: replicaName})
+		require.Greater(t, f.GetMap().Buckets[bucketName].Term, f.GetMap().Buckets[replicaName].Term)
+	})
+}
+
+func TestImportRestoresABucketThatIsAboveItsQuota(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		const restoredName, objectCount = "restored", 4
+		m := f.GetMachine(0)
+		for index := range objectCount {
+			f.putObject(m, formatKey(index), objectSize)
+		}
+		requireAdminCall(t, m, adminapi.AddRemote, simcluster.SelfRemote)
+		request := adminapi.BucketImport{Bucket: restoredName, Remote: simcluster.SelfRemote.Name, RemoteBucket: bucketName}
+		requireAdminCall(t, m, adminapi.PrepareImport, request)
+		requireAdminCall(t, m, adminapi.SetQuota, adminapi.QuotaRequest{Bucket: restoredName, BucketBytes: new(int64(objectSize))})
+		require.EqualValues(t, objectCount, requireAdminCall(t, m, adminapi.ImportPage, request).CopiedCount)
+		response, err := m.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodPut, Target: "/" + restoredName + "/new", Body: make([]byte, objectSize)})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusForbidden, response.Status)
+	})
+}

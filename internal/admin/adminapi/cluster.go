@@ -110,6 +110,8 @@ type ImportResult struct {
 	SkippedKeys  []Key    `json:"skipped_keys"`
 	// SkippedRevokedKeys are not in SkippedKeys. The cluster has revoked them in a change that the export lacks.
 	SkippedRevokedKeys []Key `json:"skipped_revoked_keys,omitempty"`
+	// ReplicaBuckets names those of Buckets that return as read-only replicas.
+	ReplicaBuckets []string `json:"replica_buckets,omitempty"`
 	// LifecycleBuckets names those of Buckets whose lifecycle rules return with them.
 	LifecycleBuckets []string              `json:"lifecycle_buckets,omitempty"`
 	Destinations     []ImportedDestination `json:"destinations,omitempty"`

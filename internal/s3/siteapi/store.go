@@ -102,6 +102,8 @@ func (s *Store) storeVersion(ctx context.Context, version *Version, content io.R
 	if content != nil {
 		command := &object.Command{Key: version.Key, Put: &object.Put{Parts: version.Parts, Import: s.newImport(version)}}
 		body.Reader, body.Size, body.IsCopy = contentReader{content}, version.Size-body.Transfer.Offset, true
+		// A quota limits clients and sources. An operator's import may restore a bucket that was above it.
+		body.BypassesQuota = s.Approval == 0
 		if err := s.runCommand(ctx, command, body); !errors.Is(err, object.ErrContentUnneeded) {
 			return err
 		}
