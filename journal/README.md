@@ -346,6 +346,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The client of other stores dropped tags and changed headers](bug-client-library-changes-tags-and-headers.md)
 - [An import from MinIO omitted the rest of a bucket](bug-import-omits-the-rest-of-a-bucket.md)
 - [An import published objects whose ACLs were disabled](bug-import-publishes-disabled-acls.md)
+- [An import from an earlier release dropped private ACLs](bug-import-from-earlier-release-drops-acls.md)
+- [A resumed replication to another store omitted deletions, private ACLs and holds](bug-resumed-replica-compares-foreign-stamps.md)
+- [`cluster import` cut a lost replica off from its hidden versions](bug-import-orphans-hidden-versions.md)
+- [Three restores failed](bug-restores-of-replicated-buckets-fail.md)
 - [An import dropped the locks that its key could not read](bug-import-drops-unreadable-locks.md)
 - [A repeated import failed for good, or left a deleted object current](bug-repeated-import-misorders-versions.md)
 - [Another store kept a key current whose last version was deleted](bug-replica-keeps-a-deleted-key-current.md)
