@@ -54,6 +54,12 @@ func TestHoldersOfManyNewStripesAreComplete(t *testing.T) {
 			return !slices.ContainsFunc(oldStripes, func(old *object.Stripe) bool { return old.ID == stripe.ID })
 		})]
 		require.NoError(t, m.GetNode().Bodies.DeleteNow(t.Context(), chunkstore.GetFragmentSpace(onlyShard), stripe.ID.GetFragmentID(0)))
+		// The report begins with the first page, as after the removal of one of its stripes.
+		local := m.GetNode().Repair.GetStore().GetFragments(onlyShard)
+		cursor, err := local.ReadCursor()
+		require.NoError(t, err)
+		cursor.Seen = nil
+		require.NoError(t, local.WriteCursor(cursor))
 		require.False(t, m.GetNode().Holder.BuildReports(t.Context())[0].IsComplete)
 	})
 }
