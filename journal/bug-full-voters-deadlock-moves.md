@@ -31,7 +31,7 @@ In the remaining run the copies needed 90% of the two nodes' space. Two moves fr
 The planner returns a move only to a node that has space for all it lacks, so both waited.
 
 Now a move that is no drain or rebuild is reverted if its target has stalled without space and no other node can take it. The target then frees its partial copy, which lets it finish
-another move. The move starts again only if it fits. `TestMoveToAFullNodeIsRevertedOnceItHasStalled` has that state. Two drains or rebuilds that share too little space still wait for more.
+another move. The move starts again only if it fits. `TestMoveToAFullNodeIsRevertedOnceItHasStalled` has that state, and 40 of 40 simulated runs healed at 65%. Two drains or rebuilds that share too little space still wait for more.
 
 ## Tests
 

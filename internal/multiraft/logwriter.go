@@ -21,8 +21,8 @@ const (
 	diskStallTimeout = 5 * time.Second
 	// diskHangTimeout is how long one sync may take before the node counts as down. An idle log syncs this often.
 	diskHangTimeout = 30 * time.Second
-	// slowSyncDuration is that of a sync beyond which a replica under write load is never current within the timeout of a report.
-	slowSyncDuration = time.Second
+	// slowSyncDuration is half the timeout of a report, for which a replica under write load may need two syncs to become current.
+	slowSyncDuration = 500 * time.Millisecond
 	// maxSlowSyncExcess is by how much the time with such syncs must exceed the time without them before the node counts as down.
 	maxSlowSyncExcess = time.Minute
 	// maxSyncSampleAge is the time without a sync after which measureSync starts one.

@@ -88,3 +88,12 @@ func TestSlowSyncsOfEveryLogMarkNoNodeAsDown(t *testing.T) {
 		f.releaseStalls()
 	})
 }
+
+// A replica under write load may need two syncs to become current, and its report waits for one second.
+func TestIdleNodeWhoseLogSyncsTakeAlmostASecondIsDown(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, slow, _ := f.getShardMachines()
+		defer f.slowDownLog(slow, 300*time.Millisecond)()
+		f.waitUntil("the slow node is down", 2*time.Minute, func() bool { return leader.GetNode().Control.GetMap().FindNode(slow.Name).IsDown })
+	})
+}

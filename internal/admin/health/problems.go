@@ -194,7 +194,7 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 		list.add(adminapi.SeverityWarning, "node_down", fmt.Sprintf("%s does not answer: %s.", node.Name, summarizeCallError(node.Error)), action)
 	}
 	if node.IsMetadataDiskHung {
-		list.add(adminapi.SeverityWarning, "node_down", node.Name+" counts as down, because its metadata disk hangs or needs over a second for most syncs.",
+		list.add(adminapi.SeverityWarning, "node_down", node.Name+" counts as down, because its metadata disk hangs or needs over half a second for most syncs.",
 			"Repair the disk. Until then, its replicas are treated as those of an absent node.")
 	}
 	addMetadataSpaceProblem(list, node)
