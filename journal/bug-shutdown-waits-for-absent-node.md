@@ -56,6 +56,14 @@ The residue is a cost: a pair that is restored in place to a clean stop, beside 
 **A wrong guess.** A restored pair was expected to be safe wherever the fourth node keeps running. The model lost a write in 25 steps: that node misses the first start, and the other restored voter brings back its saved ticket.
 That exploration, and two with a third stop, took two minutes or did not end in 150 s, so `TestRestoredPairLosesAWriteIfAWitnessMissedItsStart` replays one such trace.
 
+## A regression
+
+An independent test of this fix rebooted one of five nodes beside an absent zone, and 23 to 28 of 48 keys got 503. Release 0.4.0 served. The node had kept the tickets that the zone's nodes offered at any earlier stop,
+so two of its four witnesses were absent. An offer now ends when its sender redeems a ticket, or after two minutes. Within those, a clean stop of the zone and the reboot look like the start of a shutdown, and still wait.
+`TestCleanRebootServesBesideAnAbsentZone` has both cases.
+
+The same test showed that seven nodes in zones of 3, 2 and 2 wait after a shutdown and a reboot: a node of the first zone needs four of six witnesses, and only four are co-voters.
+
 ## Options
 
 | Option | Verdict |

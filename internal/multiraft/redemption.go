@@ -13,7 +13,7 @@ import (
 type ticketRedeemer struct {
 	// startRows has the row with which each replica started. It is immutable.
 	startRows map[cluster.GroupID]lineageRow
-	// offeredTickets maps a cluster.NodeID to the *issuedTicket that it sent at its latest stop.
+	// offeredTickets maps a cluster.NodeID to the offeredTicket that it sent at its latest stop.
 	offeredTickets sync.Map
 	cancel         context.CancelFunc
 	calls          sync.WaitGroup

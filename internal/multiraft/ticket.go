@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,6 +30,8 @@ const (
 	// With fewer than minWitnessCount witnesses, a majority of them would include both other voters.
 	minWitnessCount = 3
 	maxWitnessCount = 7
+	// offerLifetime is how long a node that has stopped counts as part of a shutdown. Afterwards it may stay absent, and is no witness.
+	offerLifetime = 2 * time.Minute
 )
 
 var (
@@ -44,6 +47,11 @@ type issuedTicket struct {
 	Ticket uint64 `cbor:"1,keyasint,omitempty"`
 	// IsStopping means that the witness has begun a clean stop.
 	IsStopping bool `cbor:"2,keyasint,omitempty"`
+}
+
+type offeredTicket struct {
+	ticket    *issuedTicket
+	offerTime time.Time
 }
 
 // redemption binds a ticket to Redeemer, a syncPosition.Series. A restart that matches the marker keeps it, and may repeat the call.
@@ -71,7 +79,7 @@ func (h *Host) registerTicketHandlers() {
 }
 
 func (h *Host) handleIssueTicket(_ context.Context, from cluster.NodeID, offered *issuedTicket) (*issuedTicket, error) {
-	h.redeemer.offeredTickets.Store(from, offered)
+	h.redeemer.offeredTickets.Store(from, offeredTicket{offered, time.Now()})
 	return h.issueTicket(from)
 }
 
@@ -88,6 +96,8 @@ func (h *Host) issueTicket(node cluster.NodeID) (*issuedTicket, error) {
 }
 
 func (h *Host) handleRedeemTicket(_ context.Context, from cluster.NodeID, request *redemption) (*redemptionAnswer, error) {
+	// The sender runs again, so its next absence may be a failure.
+	h.redeemer.offeredTickets.Delete(from)
 	stored, err := h.updateTicket(from, func(issued redemption) redemption {
 		if issued.Ticket == request.Ticket && issued.Redeemer == 0 {
 			return *request
@@ -221,8 +231,10 @@ func (h *Host) requestTickets() ticketSet {
 		return answer
 	})
 	issued := map[cluster.NodeID]*issuedTicket{}
-	for node, offered := range h.redeemer.offeredTickets.Range {
-		issued[node.(cluster.NodeID)] = offered.(*issuedTicket)
+	for node, value := range h.redeemer.offeredTickets.Range {
+		if offered := value.(offeredTicket); time.Since(offered.offerTime) < offerLifetime {
+			issued[node.(cluster.NodeID)] = offered.ticket
+		}
 	}
 	for index, answer := range answers {
 		if answer != nil {

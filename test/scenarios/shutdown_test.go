@@ -148,3 +148,29 @@ func TestRefusedCopyGetsNoNewTicketsFromACleanStop(t *testing.T) {
 		f.requireUnavailable(formatKey(0), a, c)
 	})
 }
+
+// Nodes 0 and 3 are the absent zone. Node 1 then has two running witnesses, and must leave tokens for its remaining voters.
+func TestCleanRebootServesBesideAnAbsentZone(t *testing.T) {
+	for _, hasZoneCrashed := range []bool{false, true} {
+		setZone := func(m *machine, config *node.Config) { config.Zone = fmt.Sprint("zone", m.Index%3) }
+		runScenario(t, simcluster.Config{NodeCount: 5, ShardCount: 10, ConfigureNode: setZone}, func(_ *testing.T, f *fixture) {
+			rebooted, zone := f.GetMachine(1), []*machine{f.GetMachine(0), f.GetMachine(3)}
+			f.putObjects(rebooted, 24)
+			f.requireHealed()
+			stopInTurn(zone...)
+			if hasZoneCrashed {
+				f.startMachines(zone...)
+				f.requireHealed()
+				rebootMachines(zone...)
+				time.Sleep(10 * time.Second)
+			} else {
+				time.Sleep(3 * time.Minute)
+			}
+			rebooted.Stop()
+			rebootMachines(rebooted)
+			f.startMachines(rebooted)
+			time.Sleep(5 * time.Second)
+			f.requireObjects(rebooted)
+		})
+	}
+}
