@@ -26,6 +26,8 @@ type Config struct {
 	Clock         cluster.Clock
 	// MaxClusterVersion, unless zero, is reported instead of cluster.SupportedVersion.
 	MaxClusterVersion uint32
+	// MaxSettingsBytes, unless zero, bounds the decoded settings of all buckets in the changes that this node accepts as the leader.
+	MaxSettingsBytes int64
 	// JoinAddresses are the peer addresses of the seeds. They may include this node's own.
 	JoinAddresses []string
 	Logger        *slog.Logger

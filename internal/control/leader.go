@@ -58,7 +58,7 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 		return nil, err
 	}
 	response := &leaderResponse{IsServed: true}
-	sizeRefusal := history.checkSizeLimit(request.Command)
+	sizeRefusal := history.checkSizeLimit(request.Command, l.config.MaxSettingsBytes)
 	var err error
 	switch {
 	case request.ReportedNodes != nil:

@@ -32,17 +32,26 @@ func getKeySize(key *cluster.AccessKey) int {
 	return len(codec.Marshal(key))
 }
 
-// recordSizes has the bytes of buckets and of access keys.
-type recordSizes struct{ bucketBytes, keyBytes int }
+// getSettingsSize returns zero for nil. A short lifecycle rule takes ten times its encoded size.
+func getSettingsSize(bucket *cluster.Bucket) int {
+	if bucket == nil {
+		return 0
+	}
+	return bucket.EstimateSettingsSize()
+}
+
+// recordSizes has the encoded bytes of buckets and of access keys, and the decoded bytes of the buckets' settings.
+type recordSizes struct{ bucketBytes, keyBytes, settingsBytes int }
 
 func (s recordSizes) add(other recordSizes) recordSizes {
-	return recordSizes{s.bucketBytes + other.bucketBytes, s.keyBytes + other.keyBytes}
+	return recordSizes{s.bucketBytes + other.bucketBytes, s.keyBytes + other.keyBytes, s.settingsBytes + other.settingsBytes}
 }
 
 // getAddedSizes returns by how much the buckets and keys of d are larger than those of base that they replace.
 func (d *delta) getAddedSizes(base *cluster.Map) (sizes recordSizes) {
 	for name, bucket := range d.Buckets {
 		sizes.bucketBytes += getBucketSize(bucket) - getBucketSize(base.Buckets[name])
+		sizes.settingsBytes += getSettingsSize(bucket) - getSettingsSize(base.Buckets[name])
 	}
 	for id, key := range d.AccessKeys {
 		sizes.keyBytes += getKeySize(key) - getKeySize(base.AccessKeys[id])
@@ -55,7 +64,8 @@ func (d *delta) getRecordSizes() recordSizes { return d.getAddedSizes(&cluster.M
 
 // checkSizeLimit refuses a change that grows the buckets or the keys of the newest map beyond maxRecordBytes. An import
 // does not count, so that the export of an older and larger cluster can be restored. change may be nil.
-func (h *history) checkSizeLimit(change *command) *refusal {
+// maxSettingsBytes is that of Config.
+func (h *history) checkSizeLimit(change *command, maxSettingsBytes int64) *refusal {
 	if change == nil {
 		return nil
 	}
@@ -69,12 +79,17 @@ func (h *history) checkSizeLimit(change *command) *refusal {
 	if bucket == nil {
 		return nil
 	}
-	previous, limit := current.Buckets[bucket.Name], maxRecordBytes
+	previous, reserveBytes := current.Buckets[bucket.Name], 0
 	if previous != nil && previous.Policy != bucket.Policy {
-		limit += policyReserveBytes
+		reserveBytes = policyReserveBytes
 	}
-	if addedBytes := getBucketSize(bucket) - getBucketSize(previous); addedBytes > 0 && sizes.bucketBytes+addedBytes > limit {
-		return newRefusal(ErrInvalidArgument, "the buckets and their settings would exceed %d MiB together; delete some first", limit>>20)
+	if addedBytes := getBucketSize(bucket) - getBucketSize(previous); addedBytes > 0 && sizes.bucketBytes+addedBytes > maxRecordBytes+reserveBytes {
+		return newRefusal(ErrInvalidArgument, "the buckets and their settings would exceed %d MiB together; delete some first", (maxRecordBytes+reserveBytes)>>20)
+	}
+	// An import, or a leader with more memory, can leave the settings far above this limit, so it refuses no policy.
+	addedBytes := getSettingsSize(bucket) - getSettingsSize(previous)
+	if addedBytes > 0 && reserveBytes == 0 && maxSettingsBytes > 0 && int64(sizes.settingsBytes+addedBytes) > maxSettingsBytes {
+		return newRefusal(ErrInvalidArgument, "the settings of all buckets would take over %d MiB of each node's memory; delete some, or raise --memory", maxSettingsBytes>>20)
 	}
 	return nil
 }

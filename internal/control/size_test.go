@@ -59,3 +59,26 @@ func TestHistoryIsBoundedInBytes(t *testing.T) {
 	require.Len(t, h.deltas, 15)
 	require.Equal(t, newFullDelta(h.getMap()).getRecordSizes(), h.recordSizes)
 }
+
+func TestDecodedSettingsAreBoundedByTheLeadersMemory(t *testing.T) {
+	const maxSettingsBytes = 1 << 20
+	h := newHistory()
+	h.publish(Branch{Map: &cluster.Map{Version: 1}}, nil)
+	createBucket := func(index int) *command {
+		return &command{CreateBucket: &cluster.Bucket{Name: fmt.Sprint("bucket-", index), LifecycleRules: make([]cluster.LifecycleRule, 1000)}}
+	}
+	for index := range 5 {
+		created, change := createBucket(index), newDelta(h.getMap().Version, header{Version: h.getMap().Version + 1})
+		// The last bucket stands for an import.
+		require.Equal(t, index == 4, h.checkSizeLimit(created, maxSettingsBytes) != nil)
+		require.Nil(t, h.checkSizeLimit(created, 2*maxSettingsBytes))
+		change.Buckets[created.CreateBucket.Name] = created.CreateBucket
+		h.publish(h.getBranch().applyDelta(change), change)
+	}
+	changed := *h.getMap().Buckets["bucket-0"]
+	changed.Versioning = cluster.VersioningEnabled
+	require.Nil(t, h.checkSizeLimit(&command{UpdateBucket: &changed}, maxSettingsBytes))
+	changed.Policy = "policy"
+	require.Nil(t, h.checkSizeLimit(&command{UpdateBucket: &changed}, maxSettingsBytes))
+	require.Nil(t, h.checkSizeLimit(&command{CreateBucket: &cluster.Bucket{Name: "plain"}}, maxSettingsBytes))
+}

@@ -11,6 +11,8 @@ const (
 	rowCacheMemoryPercent  = 1
 	repairMemoryPercent    = 3
 	documentMemoryPercent  = 3
+	// settingsMemoryPercent is for one copy of the buckets' settings. A node that starts or joins holds several.
+	settingsMemoryPercent = 12
 )
 
 // unmanagedMemoryBytes is resident memory that the limit of the Go runtime does not count, mostly the executable.

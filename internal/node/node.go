@@ -190,6 +190,7 @@ func (n *Node) openTransport() error {
 	n.Control, err = control.NewAgent(control.Config{
 		Metadata: n.Metadata, Clock: config.Clock, Node: id, Name: config.Name, Zone: config.Zone, IsGatewayOnly: config.IsGatewayOnly,
 		JoinAddresses: config.JoinAddresses, MaxClusterVersion: config.MaxClusterVersion, Logger: config.Logger,
+		MaxSettingsBytes: n.getMemoryShare(settingsMemoryPercent),
 	})
 	if err != nil {
 		return err

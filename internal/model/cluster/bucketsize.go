@@ -5,7 +5,7 @@ const settingElementBytes = 128
 
 // EstimateSettingsSize approximates the memory of one copy of the bucket's rules, tags and policy. It allocates nothing.
 func (b *Bucket) EstimateSettingsSize() int {
-	size := estimateTextSize(b.Policy) + estimateTextSize(b.PublicPrefixes...) + estimateTagSize(b.Tags)
+	size := len(b.Policy) + estimateTextSize(b.PublicPrefixes...) + estimateTagSize(b.Tags)
 	for index := range b.LifecycleRules {
 		rule := &b.LifecycleRules[index]
 		size += estimateTextSize(rule.ID, rule.Prefix) + estimateTagSize(rule.Tags) + settingElementBytes*len(rule.Transitions)
