@@ -24,7 +24,7 @@ func TestNodeStartsWithAnUnmountedDiskAndReadsItOnceItIsMountedReadOnly(t *testi
 		require.NoError(t, syscall.Mount(volume, mountPoint, "", syscall.MS_BIND, ""))
 		defer func() { assert.NoError(t, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) }()
 		config := localcluster.Config{
-			Binary: binaryPath, Directory: t.TempDir(), NodeCount: 1, ShardCount: 1, ServerFlags: []string{"--body-dir", mountPoint},
+			Binary: binaryPath, ServerLauncher: getServerLauncher(), Directory: t.TempDir(), NodeCount: 1, ShardCount: 1, ServerFlags: []string{"--body-dir", mountPoint},
 		}
 		require.NoError(t, config.ChooseFreeAddresses())
 		cluster, err := localcluster.New(config)

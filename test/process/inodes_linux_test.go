@@ -20,7 +20,7 @@ import (
 
 func TestVolumesWithoutInodesAreReportedAsFullUntilFilesAreDeleted(t *testing.T) {
 	runInMountNamespace(t, func() {
-		config := localcluster.Config{Binary: binaryPath, Directory: t.TempDir(), NodeCount: 3, ShardCount: 2}
+		config := localcluster.Config{Binary: binaryPath, ServerLauncher: getServerLauncher(), Directory: t.TempDir(), NodeCount: 3, ShardCount: 2}
 		require.NoError(t, config.ChooseFreeAddresses())
 		cluster, err := localcluster.New(config)
 		require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"strconv"
@@ -32,6 +33,15 @@ const (
 // binaryPath is set once by TestMain.
 var binaryPath string
 
+// getServerLauncher returns the command that runs a node without capabilities, as the files in deploy do. Only root has any.
+// An earlier release keeps them, because its graceful stop needs CAP_NET_ADMIN.
+func getServerLauncher() []string {
+	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
+		return nil
+	}
+	return []string{"sh", "-c", `if [ "$1" = "$0" ]; then exec setpriv --bounding-set=-all --inh-caps=-all "$@"; fi; exec "$@"`, binaryPath}
+}
+
 func TestMain(m *testing.M) {
 	// Each cluster gets two cores, because repair slows to its floor on saturated ones. The command line overrides this.
 	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/2, 1))); err != nil {
@@ -47,7 +57,9 @@ func TestMain(m *testing.M) {
 // buildConfig also marks the test as parallel, since each cluster has its own addresses.
 func buildConfig(t *testing.T, nodeCount int) testbed.Config {
 	t.Parallel()
-	return testbed.Config{Binary: binaryPath, NodeCount: nodeCount, ShardCount: 2 * nodeCount, HealTimeout: healTimeout, Progress: t.Output()}
+	return testbed.Config{
+		Binary: binaryPath, ServerLauncher: getServerLauncher(), NodeCount: nodeCount, ShardCount: 2 * nodeCount, HealTimeout: healTimeout, Progress: t.Output(),
+	}
 }
 
 // runCluster calls test with a new cluster. A returned error preserves the nodes' logs.

@@ -12,7 +12,7 @@ import (
 
 func TestFirstBodyDirectoryCanBeAddedOnAFullVolume(t *testing.T) {
 	runInMountNamespace(t, func() {
-		config := localcluster.Config{Binary: binaryPath, Directory: t.TempDir(), NodeCount: 1, ShardCount: 1}
+		config := localcluster.Config{Binary: binaryPath, ServerLauncher: getServerLauncher(), Directory: t.TempDir(), NodeCount: 1, ShardCount: 1}
 		require.NoError(t, config.ChooseFreeAddresses())
 		cluster, err := localcluster.New(config)
 		require.NoError(t, err)

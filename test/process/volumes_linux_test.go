@@ -85,7 +85,7 @@ func repeatUntilRefused(t *testing.T, request func(index int) error) int {
 
 func TestFullVolumesRefuseNewDataAndServeReadsAndDeletesAfterRestarts(t *testing.T) {
 	runInMountNamespace(t, func() {
-		config := localcluster.Config{Binary: binaryPath, Directory: t.TempDir(), NodeCount: 3, ShardCount: 4}
+		config := localcluster.Config{Binary: binaryPath, ServerLauncher: getServerLauncher(), Directory: t.TempDir(), NodeCount: 3, ShardCount: 4}
 		require.NoError(t, config.ChooseFreeAddresses())
 		cluster, err := localcluster.New(config)
 		require.NoError(t, err)
@@ -148,7 +148,7 @@ func TestFullVolumesRefuseNewDataAndServeReadsAndDeletesAfterRestarts(t *testing
 // Twelve times the keys of this request exceed the ballast of 8 MiB.
 func TestDeleteOfManyLongKeysSucceedsOnSmallFullVolumes(t *testing.T) {
 	runInMountNamespace(t, func() {
-		config := localcluster.Config{Binary: binaryPath, Directory: t.TempDir(), NodeCount: 3, ShardCount: 1}
+		config := localcluster.Config{Binary: binaryPath, ServerLauncher: getServerLauncher(), Directory: t.TempDir(), NodeCount: 3, ShardCount: 1}
 		require.NoError(t, config.ChooseFreeAddresses())
 		cluster, err := localcluster.New(config)
 		require.NoError(t, err)
