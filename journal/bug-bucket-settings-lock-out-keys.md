@@ -16,6 +16,12 @@ A smaller reserve for keys was rejected: buckets would still decide how many key
 
 The records of a map can take 33 MiB instead of 16.
 
+## Short rules
+
+A later test of the limits filled the 16 MiB with 760,000 short lifecycle rules. Each takes 22 bytes encoded and about 170 decoded, and a node that joins decodes the map several times: 587 and 800 MiB at `--memory 256MiB`.
+The leader now also refuses settings beyond 12% of its own `--memory`, by their decoded size. A fixed lower limit was rejected, because the default memory holds those rules.
+An import is not checked, and no node's peak at the new limit was measured. Test: `control.TestDecodedSettingsAreBoundedByTheLeadersMemory`.
+
 ## Test
 
 `control.TestMapGrowsOnlyUpToItsLimit`, which expected the refusal of a key.

@@ -10,7 +10,7 @@ For a key without a current version, each item stepped over the tombstones of it
 
 - **A row with the key's newest sequence.** It would also spare each GET its scan, but needs a new format and a write per version.
 - **Remembering absent keys within a command.** It misses a key whose oldest marker remains, and items that add and remove a null marker in turn.
-- **Remembering the empty ranges of sequences within a command.** Chosen. It changes no result, so it needs no cluster version.
+- **Remembering the empty ranges of sequences within a command.** Chosen. It changes no result, so it needs no cluster version. The request took 0.18 s instead of 5.4, in one run each.
 
 ## What remains
 

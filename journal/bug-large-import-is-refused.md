@@ -15,6 +15,11 @@ One request of over half the limit may run outside it. Importing in batches was 
 
 A class can hold its limit and one request, instead of the larger of the two.
 
+## What remains
+
+Two later runs with real processes, on 32 cores at a load average of about 190, reported no overload, but all three imports ended with `context deadline exceeded`.
+One attempt of a control request has 4 s, whatever its size. The fix has not been run with real processes on a quiet machine.
+
 ## Test
 
 `transport.TestOneOversizedRequestIsAdmittedBesideLongPolls`.

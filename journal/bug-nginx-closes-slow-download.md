@@ -37,3 +37,9 @@ A stalled download now keeps its connection and up to 256 KiB for up to 10 minut
 ## Tests
 
 `process.TestNginxDoesNotCloseASlowDownload`. `s3api.TestDownloadAtTheLowestRateIsNotCutBetweenLargeReads`, `s3api.TestEarlierBytesExtendTheWriteTimeoutOnlyUpToItsLimit` and `gateway.TestPausedDownloadHoldsOnePieceAndThenContinues`.
+
+## Overwritten versions
+
+A version is collected five minutes after its overwrite, plus one per 16 MiB, which cuts a download below about 280 kB/s. That is open, and no fix was built.
+A period for 4.4 kB/s would keep every deleted object of 16 MiB for an hour. A lease from the gateway needs a new command and a table that splits and collection obey.
+`TestKnownIssueSlowDownloadOfAnOverwrittenVersionIsCut` shows it.

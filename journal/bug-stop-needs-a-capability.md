@@ -26,3 +26,4 @@ The call needs `CAP_NET_RAW` before Linux 5.7, and for a listener on a link-loca
 ## Tests
 
 `s3api.TestBlockedListenerKeepsItsQueueAndEstablishesNoConnection`, on a thread without capabilities.
+The process tests now run their nodes without any, after the two tests of rolling restarts had each passed 200 times that way.
