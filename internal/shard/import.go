@@ -55,7 +55,12 @@ func (t *transaction) importVersion(operation *object.Import, put *object.Put) *
 		return newFailure(object.ErrVersionConflict)
 	case visible != nil:
 		previous := *visible
-		isChanged := t.adoptState(visible, operation)
+		isChanged := !operation.KeepsState && t.adoptState(visible, operation)
+		if incoming.HasVersionID && !visible.HasVersionID {
+			// The null version has got an ID at another site, which may have a second null version.
+			visible.HasVersionID, isChanged = true, true
+			t.unlinkVersion(t.name, &previous)
+		}
 		visible.Stamp, visible.Revision = operation.Stamp, visible.Revision+1
 		t.changeVersion(versionChange{name: t.name, before: &previous, after: visible, isSilent: !isChanged})
 	default:
@@ -119,7 +124,7 @@ func (t *transaction) importAbsentVersion(operation *object.Import, put *object.
 	case replaced != nil && !operation.Stamp.Supersedes(replaced.Stamp):
 		return newFailure(object.ErrVersionConflict.WithMessage("The source has sent another null version of the key since."))
 	case hidden != nil && !hidden.IsTombstone:
-		row = hidden
+		row, hidden.HasVersionID = hidden, operation.Version.HasVersionID
 		t.adoptState(row, operation)
 	case put != nil:
 		size, failure := t.checkPutContent(put)
@@ -137,7 +142,7 @@ func (t *transaction) importAbsentVersion(operation *object.Import, put *object.
 		t.delete(makeHiddenKey(t.shard, t.name, row.Sequence))
 	}
 	if replaced != nil && operation.Stamp.Approval != 0 {
-		t.replaceNullVersion(replaced, operation.Stamp)
+		t.replaceNullVersion(replaced)
 	} else if replaced != nil {
 		t.removeVersion(t.name, replaced, t.getRetentionEnd(replaced))
 	}
@@ -151,15 +156,14 @@ func (t *transaction) importAbsentVersion(operation *object.Import, put *object.
 	return &object.Result{}
 }
 
-// replaceNullVersion frees the null version ID of row for a replicated version with stamp. It hides row only if a source
+// replaceNullVersion frees the null version ID of row for a replicated version. It hides row only if a source
 // has sent it and no client of this site has locked it. Otherwise row gets an ID, and only its deletion can hide it.
-func (t *transaction) replaceNullVersion(row *versionRow, stamp object.Stamp) {
+// row keeps its Stamp, because its deletion, or its state with an ID, may follow with a stamp that is not above the new version's.
+func (t *transaction) replaceNullVersion(row *versionRow) {
 	if row.Stamp.Approval != 0 && !row.hasUnreplicatedLock(object.DeletedState{}, t.getReachedUnixMilli()) {
-		row.Stamp = stamp
 		t.hideVersion(t.name, row)
 		return
 	}
-	// row keeps its Stamp, because its deletion may arrive later with one that does not supersede stamp.
 	previous := *row
 	row.HasVersionID, row.Revision = true, row.Revision+1
 	t.unlinkVersion(t.name, &previous)
@@ -190,7 +194,10 @@ func checkImportOrder(incoming *object.Version, current *versionRow) *object.Err
 		if !current.IsImported && current.GetCommitUnixMilli() > incoming.GetCommitUnixMilli() {
 			return object.ErrVersionConflict.WithMessage("The version would become current in place of a newer one that preceded the import.")
 		}
-	case incoming.IsNoncurrent || incoming.IsDeleteMarker == current.IsDeleteMarker:
+	case incoming.IsNoncurrent || incoming.IsDeleteMarker && current.IsDeleteMarker:
+	case !incoming.IsDeleteMarker && current.IsImported && current.Sequence>>object.TermShift == 0 && current.GetCommitUnixMilli() <= incoming.GetCommitUnixMilli():
+		// No promotion has ordered the two, so the sequence of current is from another store, or derived from its date.
+		return object.ErrVersionConflict.WithMessage("The version would sort below an imported one that is not newer. Delete version %s here, or import into a new bucket.", current.GetVersionID())
 	case current.ExpiredSequence != 0 && current.ExpiredSequence < incoming.Sequence:
 		return object.ErrVersionConflict.WithMessage("A lifecycle rule has expired an older version, and its delete marker would hide this one. Delete the marker with version ID %s.", current.GetVersionID())
 	case incoming.IsDeleteMarker && current.IsImported && current.GetCommitUnixMilli() < incoming.GetCommitUnixMilli():

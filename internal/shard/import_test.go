@@ -244,3 +244,79 @@ func TestImportRefusesACurrentDeleteMarkerBelowAnOlderVersion(t *testing.T) {
 	f.delete(importedKey, 0)
 	require.Nil(t, f.sendImport(newOperatorImport(2, true), false))
 }
+
+func TestReplicaTakesTheVersionIDsOfANewSourceInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newReplicaFixture(t)
+		var nullSequence object.Sequence
+		for approval := range uint32(3) {
+			// Each source has the same versions, and only a newer one becomes its null version.
+			nullSequence = object.Sequence(rapid.IntRange(max(int(nullSequence), 2), 5).Draw(t, "null sequence"))
+			for _, sequence := range rapid.Permutation([]object.Sequence{2, 3, 4, 5, 6}).Draw(t, "arrivals") {
+				if sequence > nullSequence && sequence != 6 {
+					continue
+				}
+				operation := newImport(sequence, rapid.Uint64Range(1, 2).Draw(t, "position"))
+				operation.Stamp.Approval, operation.Version.HasVersionID = approval+1, sequence != nullSequence
+				require.Nil(t, f.sendImport(operation, false))
+				f.requireConsistentRows()
+			}
+			require.Len(t, f.listSequences(), int(nullSequence))
+			require.Equal(t, nullSequence, f.get(importedKey, object.NullVersionID).Version.Sequence)
+			for sequence := object.Sequence(2); sequence < nullSequence; sequence++ {
+				require.Nil(t, f.get(importedKey, object.VersionID(sequence)).Error)
+			}
+		}
+	})
+}
+
+func TestHiddenVersionReturnsWithTheIDThatItsSourceSends(t *testing.T) {
+	for _, hadID := range []bool{false, true} {
+		f := newReplicaFixture(t)
+		operation := newImport(5, 1)
+		operation.Version.HasVersionID = hadID
+		require.Nil(t, f.sendImport(operation, true))
+		f.hideImported(5, 2)
+		require.Nil(t, f.sendImport(newNullImport(6, 3), true))
+		operation.Stamp.Position, operation.Version.HasVersionID = 4, !hadID
+		require.Nil(t, f.sendImport(operation, false))
+		require.EqualValues(t, 5, f.get(importedKey, operation.Version.GetVersionID()).Version.Sequence)
+		f.requireConsistentRows()
+	}
+}
+
+func TestOperatorsImportGivesANullVersionItsIDAndReplicatesThat(t *testing.T) {
+	f := newFixture(t)
+	queue := f.startReplication()
+	operation := newOperatorImport(5, false)
+	operation.Version.HasVersionID, operation.Version.Attributes.IsPrivate = false, true
+	require.Nil(t, f.sendImport(operation, true))
+	position := f.getQueue(queue).LastPosition
+	operation = newOperatorImport(5, false)
+	operation.KeepsState = true
+	require.Nil(t, f.sendImport(operation, true))
+	require.True(t, f.get(importedKey, 5).Version.Attributes.IsPrivate)
+	require.Greater(t, f.getQueue(queue).LastPosition, position)
+	f.requireConsistentRows()
+}
+
+func TestImportRefusesACurrentVersionBelowOneThatIsNotNewer(t *testing.T) {
+	for name, test := range map[string]struct {
+		storedSequence            object.Sequence
+		storedUnixMilli           int64
+		isDeleteMarker, isRefused bool
+	}{
+		"older object":        {storedSequence: 1 << 48, storedUnixMilli: 999, isRefused: true},
+		"same date":           {storedSequence: 1 << 48, storedUnixMilli: 1000, isRefused: true},
+		"older delete marker": {storedSequence: 1 << 48, storedUnixMilli: 999, isDeleteMarker: true, isRefused: true},
+		"newer object":        {storedSequence: 1 << 48, storedUnixMilli: 1001},
+		"later term":          {storedSequence: 1 << object.TermShift, storedUnixMilli: 999},
+	} {
+		f := newFixture(t)
+		f.setVersioning(cluster.VersioningEnabled)
+		stored := newOperatorImport(test.storedSequence, test.isDeleteMarker)
+		stored.Version.ModifiedUnixMilli = test.storedUnixMilli
+		require.Nil(t, f.sendImport(stored, false))
+		require.Equal(t, test.isRefused, f.sendImport(newOperatorImport(5, false), true).Is(object.ErrVersionConflict), name)
+	}
+}

@@ -52,6 +52,8 @@ type Import struct {
 	Updates UpdateTerms `cbor:"5,keyasint,omitzero"`
 	// Deleted is set with IsDeletion.
 	Deleted DeletedState `cbor:"6,keyasint,omitzero"`
+	// KeepsState leaves the tags, lock and ACL of a visible version as they are.
+	KeepsState bool `cbor:"7,keyasint,omitempty"`
 }
 
 // DeletedState describes a version as its site has deleted it.

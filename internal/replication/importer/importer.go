@@ -82,7 +82,7 @@ func (a publicACLAuthorizer) Reauthorize(bucket *cluster.Bucket) error {
 
 // Copy adds the entries that the bucket lacks, in any order. It returns an error only if no version could succeed.
 func (i *Importer) Copy(ctx context.Context, entries []remote.Entry) (*Outcome, error) {
-	store := &siteapi.Store{Gateway: i.Gateway, Bucket: i.Bucket, Authorizer: i}
+	store := &siteapi.Store{Gateway: i.Gateway, Bucket: i.Bucket, KeepsState: !i.UpdatesState, Authorizer: i}
 	var mutex sync.Mutex
 	total := &Outcome{}
 	group, ctx := errgroup.WithContext(ctx)
@@ -151,7 +151,7 @@ func (i *Importer) copyVersion(ctx context.Context, store *siteapi.Store, entry 
 		return Outcome{PresentCount: 1}, err
 	}
 	if version.Attributes.IsPublic && !wasPublic {
-		store = &siteapi.Store{Gateway: i.Gateway, Bucket: i.Bucket, Authorizer: publicACLAuthorizer{i}}
+		store = &siteapi.Store{Gateway: i.Gateway, Bucket: i.Bucket, KeepsState: !i.UpdatesState, Authorizer: publicACLAuthorizer{i}}
 		if err := store.Authorizer.Reauthorize(i.Bucket); err != nil {
 			return Outcome{}, err
 		}

@@ -26,7 +26,9 @@ type Store struct {
 	Bucket  *cluster.Bucket
 	// Approval is zero in an operator's import.
 	Approval uint32
-	Caller   object.Caller
+	// KeepsState is that of each object.Import.
+	KeepsState bool
+	Caller     object.Caller
 	// Authorizer must refuse each record of Bucket under which the writes are not allowed.
 	Authorizer object.Authorizer
 }
@@ -51,7 +53,7 @@ func (s *Store) runCommand(ctx context.Context, command *object.Command, body *o
 }
 
 func (s *Store) newImport(version *Version) *object.Import {
-	operation := &object.Import{Version: version.Version, NoncurrentUnixMilli: version.NoncurrentUnixMilli}
+	operation := &object.Import{Version: version.Version, NoncurrentUnixMilli: version.NoncurrentUnixMilli, KeepsState: s.KeepsState}
 	if s.Approval != 0 {
 		operation.Stamp = object.Stamp{Approval: s.Approval, Position: version.Stamp}
 		operation.Updates = version.Updates
