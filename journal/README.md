@@ -350,6 +350,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A resumed replication to another store omitted deletions, private ACLs and holds](bug-resumed-replica-compares-foreign-stamps.md)
 - [`cluster import` cut a lost replica off from its hidden versions](bug-import-orphans-hidden-versions.md)
 - [Three restores failed](bug-restores-of-replicated-buckets-fail.md)
+- [A second import left overwritten content current](bug-import-sorts-below-a-derived-sequence.md)
 - [An import dropped the locks that its key could not read](bug-import-drops-unreadable-locks.md)
 - [A repeated import failed for good, or left a deleted object current](bug-repeated-import-misorders-versions.md)
 - [Another store kept a key current whose last version was deleted](bug-replica-keeps-a-deleted-key-current.md)
@@ -365,6 +366,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A replicated deletion hid another object with the same key and version ID](bug-deletion-hides-other-content.md)
 - [A failback hid a version under the first site's legal hold](bug-failback-hides-locked-version.md)
 - [A replicated null version hid the destination's own](bug-null-version-hides-destinations-own.md)
+- [A replica had two null versions of a key](bug-null-version-has-an-id-at-one-site.md)
 - [A replica kept a deleted version under a hold that it had imported](bug-imported-hold-outranks-source.md)
 - [A former source kept a public ACL that a later site had ended](bug-update-terms-end-at-a-replica.md)
 - [A failback showed no gap after its recorded deletions were lost](bug-paused-queue-reports-no-loss.md)

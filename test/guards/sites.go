@@ -17,6 +17,8 @@ func listSiteGuards() []guard {
 			"internal/s3/s3api/replica.go", "term > store.Bucket.Term", "false", nameScenario("TestPromotionOutranksASequenceAboveTheTermOfTheSource")},
 		{"P8", "a version follows the settings that preceded it",
 			"internal/s3/siteapi/store.go", "version.SettingsRevision > s.Bucket.Replica.SettingsRevision", "false", nameScenario("TestVersionFollowsTheSettingsThatPrecededIt")},
+		{"P8", "a null version takes the ID that it has at its source",
+			"internal/shard/import.go", "incoming.HasVersionID && !visible.HasVersionID", "false", namePackageTest("shard", "TestReplicaTakesTheVersionIDsOfANewSourceInAnyOrder")},
 		{"P8", "a replicated version is not read under earlier settings",
 			"internal/shard/import.go", "t.refuseEarlierRevisions()", "", namePackageTest("shard", "TestReplicatedVersionRefusesEarlierSettings")},
 		{"P8", "a failback keeps an unreplicated restriction",
