@@ -155,6 +155,9 @@ func TestClientLatencyStaysWithinTwiceAtAnyRoundTrip(t *testing.T) {
 				// The model's clients omit the round trip that a real request takes at least once.
 				assert.Less(t, latencies[0]+roundTrip, 2*(idleLatencies[0]+roundTrip))
 				assert.Less(t, latencies[1]+roundTrip, 2*(idleLatencies[1]+roundTrip))
+				if clientCount == 0 && roundTrip >= time.Millisecond {
+					assert.Greater(t, rate/(gigabit*(1-clientShare)), 0.9)
+				}
 			})
 		}
 	}
