@@ -13,6 +13,9 @@ import (
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 )
 
+// maxRestartCount ends the cursor of a node whose map never agrees with this node's.
+const maxRestartCount = 8
+
 var (
 	errNoHolders = errors.New("the shard has stripes without holders")
 	errSlotMoved = errors.New("the node's map does not give it the slots that it had")
@@ -57,10 +60,13 @@ func addFragmentCursors(v *adminapi.Verification, m *cluster.Map, shard *health.
 
 // followHolderMove reports whether failed is for slots that have moved, and then adds the cursors that replace it.
 func followHolderMove(v *adminapi.Verification, failed adminapi.VerifyCursor, current []adminapi.VerifyCursor) (hasMoved bool) {
-	if slices.ContainsFunc(current, func(cursor adminapi.VerifyCursor) bool {
-		return cursor.IsSameReplica(failed) && cursor.SlotCount == failed.SlotCount
-	}) {
-		return false
+	if index := slices.IndexFunc(current, failed.IsSameReplica); index >= 0 && current[index].SlotCount == failed.SlotCount {
+		// The slot may have left and returned, or one of the two maps is behind.
+		if hasMoved = failed.Error == errSlotMoved.Error() && failed.RestartCount < maxRestartCount; hasMoved {
+			current[index].RestartCount = failed.RestartCount + 1
+			v.Pending = append(slices.DeleteFunc(v.Pending, failed.IsSameReplica), current[index])
+		}
+		return hasMoved
 	}
 	for _, cursor := range current {
 		// With several codes, the slot may have moved to a node that has been read for another.

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,5 +142,77 @@ func TestVerifyWaitsForAReturnedVoterToLearnTheLeader(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			require.Empty(t, f.finishVerify(others[0], &initial).Failed)
 		}
+	})
+}
+
+// startFragmentVerify codes objects on six nodes. Its verification has only the cursor of source, whose slot can move to target.
+func (f *fixture) startFragmentVerify() (verification *adminapi.Verification, source, target *machine) {
+	f.putCodedObjects(30, 8<<10)
+	source, target = f.listHolders()[0], excludeMachines(f.ListMachines(), f.listHolders()...)[0]
+	verification = requireAdminCall(f.t, target, adminapi.StartVerify, adminapi.VerifyRequest{})
+	verification.Pending = slices.DeleteFunc(verification.Pending, func(cursor adminapi.VerifyCursor) bool {
+		return cursor.Kind != adminapi.VerifyFragments || cursor.Node != source.Name
+	})
+	return verification, source, target
+}
+
+func (f *fixture) continueVerifyInBackground(m *machine, verification *adminapi.Verification) (waitForStep func() *adminapi.Verification) {
+	verifyError := make(chan error, 1)
+	go func() {
+		var err error
+		verification, err = simcluster.CallAdmin(f.t.Context(), m, adminapi.ContinueVerify, verification)
+		verifyError <- err
+	}()
+	return func() *adminapi.Verification {
+		require.Empty(f.t, verifyError, "the step must outlast the move")
+		f.releaseStalls()
+		require.NoError(f.t, <-verifyError)
+		return verification
+	}
+}
+
+func TestVerifyFollowsASlotThatMovesDuringItsRehash(t *testing.T) {
+	runSmallCodingScenario(t, 6, func(t *testing.T, f *fixture) {
+		verification, source, target := f.startFragmentVerify()
+		expectedCount := len(f.listFragments(source))
+		// The stalled reads are all that the rehash runs at once. Those of the move pass.
+		var hasStarted atomic.Bool
+		f.stallOperations([]*machine{source}, func(volume simcluster.Volume, operation disktest.Operation, _ string) bool {
+			return volume == simcluster.VolumeBodies && operation == disktest.OpRead && !hasStarted.Load()
+		})
+		waitForStep := f.continueVerifyInBackground(target, verification)
+		time.Sleep(100 * time.Millisecond)
+		hasStarted.Store(true)
+		requireAdminCall(t, target, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: source.Name, IsSet: true})
+		f.waitUntil("the source has no fragment", time.Minute, func() bool { return len(f.listFragments(source)) == 0 })
+		verification = f.finishVerify(target, waitForStep())
+		require.Zero(t, verification.MissingCount)
+		require.Empty(t, verification.Failed)
+		require.EqualValues(t, expectedCount, verification.CopyCount)
+	})
+}
+
+func TestVerifyRereadsASlotThatReturnsDuringAStep(t *testing.T) {
+	runSmallCodingScenario(t, 6, func(t *testing.T, f *fixture) {
+		verification, source, target := f.startFragmentVerify()
+		expectedCount, stalled := len(f.listFragments(source)), f.listHolders()[1]
+		stalledCursor := verification.Pending[0]
+		stalledCursor.Node, stalledCursor.NodeID = stalled.Name, uint64(stalled.GetNode().Endpoint.Node())
+		verification.Pending, expectedCount = append(verification.Pending, stalledCursor), expectedCount+len(f.listFragments(stalled))
+		requireAdminCall(t, target, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: source.Name, IsSet: true})
+		f.waitUntil("the source has no fragment", healTimeout, func() bool { return len(f.listFragments(source)) == 0 })
+		// The stalled reads keep the step open after the source's cursor has failed.
+		var hasStarted atomic.Bool
+		f.stallOperations([]*machine{stalled}, func(volume simcluster.Volume, operation disktest.Operation, _ string) bool {
+			return volume == simcluster.VolumeBodies && operation == disktest.OpRead && !hasStarted.Load()
+		})
+		waitForStep := f.continueVerifyInBackground(source, verification)
+		time.Sleep(time.Second)
+		hasStarted.Store(true)
+		f.reverseDrain(source, target)
+		f.waitUntil("the source holds the slot", time.Minute, func() bool { return f.listHolders()[0] == source })
+		verification = f.finishVerify(source, waitForStep())
+		require.Empty(t, verification.Failed)
+		require.EqualValues(t, expectedCount, verification.CopyCount)
 	})
 }

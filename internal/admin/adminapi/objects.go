@@ -75,6 +75,8 @@ type VerifyCursor struct {
 	IsVoter    bool   `json:"voter,omitempty"`
 	// SlotCount is the number of the node's slots, for VerifyFragments.
 	SlotCount int `json:"slot_count,omitempty"`
+	// RestartCount is the number of earlier cursors that failed because the node lacked one of those slots.
+	RestartCount int `json:"restart_count,omitempty"`
 	// After is the ID of the last verified chunk.
 	After []byte `json:"after,omitempty"`
 	// IsUnconfirmed means that the replica was not current at its first page, so the cursor fails after its last.

@@ -15,12 +15,23 @@ import (
 	"github.com/kavrel/kavrel/internal/erasure"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/repair/holders"
+	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
 // GetCodingReport returns what the most advanced replica says about erasure coding. It is zero if none says anything.
+// It skips a current replica without stripe state, which may have been removed between the two parts of its node's report.
 func (g *Group) GetCodingReport() encoder.ShardReport {
-	return g.findCodingReport(g.GetNewestReport().ID.Node())
+	newest, appliedIndex := g.findCodingReport(g.GetNewestReport().ID.Node()), uint64(0)
+	if newest.State != (shard.CodingState{}) {
+		return newest
+	}
+	for _, report := range g.reports {
+		if coding := g.findCodingReport(report.ID.Node()); report.IsCurrent && report.AppliedIndex >= appliedIndex && coding.State != (shard.CodingState{}) {
+			newest, appliedIndex = coding, report.AppliedIndex
+		}
+	}
+	return newest
 }
 
 func (g *Group) findCodingReport(node cluster.NodeID) encoder.ShardReport {

@@ -157,6 +157,18 @@ func newCodedFixture(code cluster.CodeID) fixture {
 	return f
 }
 
+func TestReplicaRemovedDuringItsReportHidesNoHolder(t *testing.T) {
+	for removed := cluster.NodeID(1); removed <= 3; removed++ {
+		f := newCodedFixture(cluster.NewCodeID(1, 4, 2))
+		for node := cluster.NodeID(1); node <= 3; node++ {
+			f.Reports[node].CodedShards[0].State.RemovalCount = 1
+		}
+		f.Reports[removed].CodedShards = nil
+		f.silence(context.DeadlineExceeded, 6)
+		require.Equal(t, "holder node6 does not answer", f.GetGroup(0).FindFragmentDefect())
+	}
+}
+
 func TestRecoveryPlanNamesTheBodyDisksThatStripesNeed(t *testing.T) {
 	f := newCodedFixture(cluster.NewCodeID(1, 4, 2))
 	f.silence(context.DeadlineExceeded, 2, 3)

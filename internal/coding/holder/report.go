@@ -157,7 +157,7 @@ type InspectResponse struct {
 	Bad           []BadFragment `cbor:"3,keyasint,omitempty"`
 	Last          chunk.ID      `cbor:"4,keyasint"`
 	IsDone        bool          `cbor:"5,keyasint,omitempty"`
-	// Slots are those that the page covers.
+	// Slots are those that the page covers. It has none if it found a bad fragment and they changed meanwhile.
 	Slots map[cluster.CodeID]int `cbor:"6,keyasint,omitempty"`
 }
 
@@ -206,6 +206,11 @@ func (s *Service) handleInspect(ctx context.Context, _ cluster.NodeID, request *
 func (s *Service) confirmBadFragments(ctx context.Context, shard cluster.GroupID, response *InspectResponse) error {
 	if len(response.Bad) == 0 || ctx.Err() != nil {
 		return ctx.Err()
+	}
+	// The node deletes the fragments of a slot only after its map has given that to another.
+	if !maps.Equal(response.Slots, s.listVerifiedSlots(shard)) {
+		response.Slots, response.Bad = nil, nil
+		return nil
 	}
 	request := &fragments.StripesRequest{Shard: shard}
 	for _, bad := range response.Bad {
