@@ -58,8 +58,7 @@ func (s *Server) registerPeerMethods() {
 }
 
 func (s *Server) handleProbeLinks(ctx context.Context, _ cluster.NodeID, nodes *[]cluster.NodeID) (*[]cluster.NodeID, error) {
-	failed, _ := s.config.Control.GetLinks().FindFailed(ctx, *nodes, *nodes)
-	return &failed, nil
+	return new(s.config.Control.GetLinks().FindFailedNow(ctx, *nodes)), nil
 }
 
 func (s *Server) listLocalGroups() []*multiraft.Group {

@@ -58,6 +58,19 @@ func TestStopCheckProbesTheLinkBetweenTheRemainingVoters(t *testing.T) {
 	})
 }
 
+func TestStopCheckDoesNotReuseTheProbeOfAnEarlierCheck(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 12, ShardCount: 12}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.WaitHealed(healTimeout))
+		time.Sleep(time.Minute)
+		leader, first, second := f.findUnusedLink()
+		require.True(t, checkStop(t, leader, leader).IsSafe)
+		f.Network.Partition([]string{first.Name}, []string{second.Name})
+		result := checkStop(t, leader, leader)
+		require.False(t, result.IsSafe)
+		require.Contains(t, result.BlockingGroups[len(result.BlockingGroups)-1].Reason, "the link between")
+	})
+}
+
 func TestDrainNamesATargetInMaintenance(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		drained, target := f.listVoters(onlyShard)[0], excludeMachines(f.ListMachines(), f.listVoters(onlyShard)...)[0]

@@ -135,6 +135,35 @@ func (l *Links) FindFailed(ctx context.Context, nodes, doubtfulNodes []cluster.N
 	return failed, isLasting
 }
 
+// FindFailedNow is FindFailed for doubtful nodes, except that a link also has to pass a probe that starts after the call.
+// That probe is not recorded, so frequent calls do not make a short failure a lasting one.
+func (l *Links) FindFailedNow(ctx context.Context, nodes []cluster.NodeID) (failed []cluster.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, linkProbeTimeout)
+	defer cancel()
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeID) bool { return !l.isEligible(node) })
+	for index, hasFailed := range async.Map(nodes, func(node cluster.NodeID) bool {
+		if l.probeLink(ctx, node) {
+			return true
+		}
+		_, err := l.sendProbe(ctx, node)
+		return isLinkFailure(err)
+	}) {
+		if hasFailed {
+			failed = append(failed, nodes[index])
+		}
+	}
+	return failed
+}
+
+func (l *Links) sendProbe(ctx context.Context, node cluster.NodeID) (*linkProbe, error) {
+	return linkProbeMethod.Call(ctx, l.endpoint.Load(), node, &linkProbe{Padding: make([]byte, linkProbeBytes)})
+}
+
+// isLinkFailure excludes a timeout on a connection that is not silent. That means congestion, which says nothing about the link.
+func isLinkFailure(err error) bool {
+	return errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrConnectionLost)
+}
+
 // probeLinks returns the number of failures.
 func (l *Links) probeLinks(ctx context.Context, nodes []cluster.NodeID) (failureCount int) {
 	for _, hasFailed := range async.Map(nodes, func(node cluster.NodeID) bool { return l.probeLink(ctx, node) }) {
@@ -159,13 +188,12 @@ func (l *Links) probeLink(ctx context.Context, node cluster.NodeID) bool {
 	if isDue {
 		ctx, cancel := context.WithTimeout(ctx, linkProbeTimeout)
 		defer cancel()
-		answer, err := linkProbeMethod.Call(ctx, l.endpoint.Load(), node, &linkProbe{Padding: make([]byte, linkProbeBytes)})
+		answer, err := l.sendProbe(ctx, node)
 		l.mutex.Lock()
 		if check.suspicionCount++; err != nil || !answer.SuspectsCaller {
 			check.suspicionCount = 0
 		}
-		// A timeout on a connection that is not silent means congestion, which says nothing about the link.
-		if errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrConnectionLost) || check.suspicionCount >= lastingFailureCount {
+		if isLinkFailure(err) || check.suspicionCount >= lastingFailureCount {
 			if check.failureCount++; check.failureCount == 1 {
 				check.failureTime = check.startTime
 			}
