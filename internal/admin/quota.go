@@ -25,6 +25,10 @@ func (s *Server) SetQuota(ctx context.Context, request *adminapi.QuotaRequest) (
 	if err != nil {
 		return nil, err
 	}
+	// The shards then refuse the uploads that a gateway with an earlier map has admitted.
+	if err := s.config.ResumeBucketOperation(ctx, bucket); err != nil {
+		return nil, newError(http.StatusServiceUnavailable, "the quota is recorded, and reaches every shard without a retry once they are all available: %v", err)
+	}
 	return s.waitForUsage(ctx, bucket, "")
 }
 
@@ -56,6 +60,7 @@ func (s *Server) updateQuota(ctx context.Context, request *adminapi.QuotaRequest
 			return newError(http.StatusConflict, "usage and quotas require cluster version %d, and the cluster has version %d", cluster.Version5, version)
 		}
 		bucket.Quota.IsCounted = true
+		bucket.HasPendingSettings = bucket.HasPendingSettings || request.BucketBytes != nil || request.PrefixBytes != nil
 		assignIfSet(&bucket.Quota.BucketBytes, request.BucketBytes)
 		assignIfSet(&bucket.Quota.PrefixBytes, request.PrefixBytes)
 		return nil

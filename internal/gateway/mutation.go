@@ -17,6 +17,8 @@ type mutation struct {
 	gateway *Gateway
 	// bucket is nil for a command that ignores seals and revisions.
 	bucket *cluster.Bucket
+	// admit, unless nil, precedes each proposal.
+	admit func(context.Context, *cluster.Bucket) error
 }
 
 // newMutation gives command a request ID and, unless bucket is nil, the settings of bucket.
@@ -44,6 +46,11 @@ func (m *mutation) proposeUntilDecided(ctx context.Context) (*object.Result, err
 		// An earlier command of the same upload may have refreshed m.bucket.
 		if err := m.Command.Reauthorize(m.bucket); err != nil {
 			return nil, err
+		}
+		if m.admit != nil {
+			if err := m.admit(ctx, m.bucket); err != nil {
+				return nil, err
+			}
 		}
 		result, err := m.gateway.shards.Propose(ctx, &m.Proposal)
 		switch {

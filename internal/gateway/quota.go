@@ -213,24 +213,52 @@ func (r *countingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// quotaAdmission is the input of an upload's latest admission.
+type quotaAdmission struct {
+	quota cluster.Quota
+	// size may be object.UnknownSize.
+	sessionBytes, size int64
+}
+
 // reserveQuota admits body before its first byte. If its size is unknown, it wraps its reader for confirmQuota.
-func (u *upload) reserveQuota(ctx context.Context, body *object.Body) (err error) {
-	if !u.bucket.Quota.IsCounted || body.BypassesQuota {
+func (u *upload) reserveQuota(ctx context.Context, body *object.Body) error {
+	if body.BypassesQuota {
 		return nil
 	}
-	size := body.Transfer.Offset + body.Size
-	if size == object.UnknownSize {
-		size, body.Reader = 0, &countingReader{ChecksumReader: body.Reader}
+	u.admission = &quotaAdmission{sessionBytes: body.SessionQuotaBytes, size: body.Transfer.Offset + body.Size}
+	if u.admission.size == object.UnknownSize {
+		body.Reader = &countingReader{ChecksumReader: body.Reader}
 	}
-	u.quota, err = u.gateway.quotas.reserve(ctx, u.bucket, u.command.Key, body.SessionQuotaBytes, size)
-	return err
+	return u.admitQuota(ctx, u.bucket)
 }
 
 // confirmQuota admits a body whose size is known only now, at its end.
-func (u *upload) confirmQuota(ctx context.Context, body *object.Body) (err error) {
-	if reader, isCounted := body.Reader.(*countingReader); isCounted {
-		u.quota.release()
-		u.quota, err = u.gateway.quotas.reserve(ctx, u.bucket, u.command.Key, body.SessionQuotaBytes, reader.byteCount)
+func (u *upload) confirmQuota(ctx context.Context, body *object.Body) error {
+	reader, isCounted := body.Reader.(*countingReader)
+	if !isCounted {
+		return nil
+	}
+	u.admission.size = reader.byteCount
+	return u.admitQuota(ctx, u.bucket)
+}
+
+// readmitQuota precedes each proposal, because bucket may be newer than the record that admitted the upload.
+// Its error is retryable, since an earlier proposal may have taken effect.
+func (u *upload) readmitQuota(ctx context.Context, bucket *cluster.Bucket) error {
+	if u.admission == nil || u.admission.quota == bucket.Quota {
+		return nil
+	}
+	if err := u.admitQuota(ctx, bucket); err != nil {
+		return object.ErrServiceUnavailable.WithMessage("The quota of bucket %q changed during the request, and now refuses it: %v", bucket.Name, err)
+	}
+	return nil
+}
+
+// admitQuota replaces the upload's reservation with one under the quota of bucket.
+func (u *upload) admitQuota(ctx context.Context, bucket *cluster.Bucket) (err error) {
+	u.quota.release()
+	if u.admission.quota = bucket.Quota; bucket.Quota.IsCounted {
+		u.quota, err = u.gateway.quotas.reserve(ctx, bucket, u.command.Key, u.admission.sessionBytes, max(u.admission.size, 0))
 	}
 	return err
 }

@@ -39,6 +39,8 @@ type upload struct {
 	chunks   []storedChunk
 	renewals callRenewals
 	quota    quotaReservation
+	// admission is nil if the upload bypasses quotas.
+	admission *quotaAdmission
 	// startTime is zero unless the version is dated at the start of the upload.
 	startTime time.Time
 	// measureUnwatched may be nil.
@@ -279,6 +281,9 @@ func (u *upload) makeContent(shard cluster.GroupID) object.Content {
 // commitContent commits request with u.chunks, and stores the chunks again if the shard refuses their receipts
 // or IDs. lastBody, unless nil, is that of the final chunk; the other bodies are fetched from their holders.
 func (u *upload) commitContent(ctx context.Context, request *mutation, lastBody *buffer.Buffer) (*object.Result, error) {
+	if request.Command == u.command {
+		request.admit = u.readmitQuota
+	}
 	request.PrepareAttempt = func(shard cluster.GroupID) {
 		*request.Command.GetContent() = u.makeContent(shard)
 		// Last-Modified has whole seconds, so a shorter upload keeps the date of its commit.

@@ -3,12 +3,14 @@ package scenarios
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -37,6 +39,25 @@ func TestGatewayWithAStaleMapAppliesTheNewDeny(t *testing.T) {
 			f.requireObjects(leader, gateway)
 		})
 	}
+}
+
+func TestGatewayWithAStaleMapKeepsANewQuota(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 5}, func(t *testing.T, f *fixture) {
+		leader, gateway := f.waitForLeader(onlyShard), excludeMachines(f.ListMachines(), slices.Concat(f.listVoters(onlyShard), f.listVoters(cluster.ControlGroup))...)[0]
+		f.putObject(gateway, "key", objectSize)
+		setQuota := func(byteCount int64) func() {
+			return func() {
+				requireAdminCall(t, leader, adminapi.SetQuota, adminapi.QuotaRequest{Bucket: bucketName, BucketBytes: &byteCount})
+			}
+		}
+		put := simcluster.Request{Method: http.MethodPut, Target: "new", Body: makeBody(objectSize)}
+		require.Equal(t, http.StatusOK, f.sendWithStaleMap(gateway, setQuota(10*objectSize), put)[0].Status)
+		for _, response := range f.sendWithStaleMap(gateway, setQuota(2*objectSize), put,
+			simcluster.Request{Method: http.MethodPut, Target: "copy", Header: http.Header{"X-Amz-Copy-Source": {bucketName + "/key"}}}) {
+			require.Contains(t, string(response.Body), "QuotaExceeded")
+		}
+		require.EqualValues(t, 2*objectSize, requireAdminCall(t, leader, adminapi.GetUsage, adminapi.UsageRequest{Bucket: bucketName}).Bytes)
+	})
 }
 
 func TestQuotaCountsEarlierObjectsAndOutlastsALeader(t *testing.T) {
