@@ -23,6 +23,11 @@ const (
 	minSampleBytes                 = 32 << 20
 	// maxTargetChangeCount bounds the changes of one shard's target for speed. Only the first replaces a timely target.
 	maxTargetChangeCount = 3
+	// Without a typical rate, a late target is judged after minOverdueAge. It is overdue if its remaining time exceeds
+	// minOverdueTime and overdueFactor times its age. That bounds the time that is lost if the next target is as slow.
+	minOverdueAge  = 30 * time.Second
+	minOverdueTime = 5 * time.Minute
+	overdueFactor  = 4
 )
 
 func countTargetChanges(placement *cluster.Placement) int {
@@ -45,8 +50,11 @@ func (p *planner) maySourcesBeSlow(group cluster.GroupID) bool {
 // replaceStragglers gives the shards of stragglers to nodes that rebuild none.
 func (p *planner) replaceStragglers() {
 	typicalRate := p.options.Progress.getTypical((*receiverProgress).getFetchRate)
-	if typicalRate == 0 {
-		return
+	replace := p.replaceOverdueTarget
+	if typicalRate > 0 {
+		replace = func(group cluster.GroupID, node *nodeLoad, remainingSeconds float64) bool {
+			return p.replaceStraggler(group, node, remainingSeconds, typicalRate)
+		}
 	}
 	// A target that is down counts too. One that restarts keeps its shard if its mean rate allows for that.
 	for _, id := range slices.Sorted(maps.Keys(p.options.Progress)) {
@@ -66,18 +74,47 @@ func (p *planner) replaceStragglers() {
 		rate := receiver.limitByRecentRate(receiver.getRateSince(receiver.fetchStartTime))
 		for _, group := range groups {
 			// The remaining time is infinite at a rate of zero.
-			if getMissingBytes(group) > 0 && p.replaceStraggler(group, node, float64(backlogBytes)/rate, typicalRate) {
+			if getMissingBytes(group) > 0 && replace(group, node, float64(backlogBytes)/rate) {
 				backlogBytes -= getMissingBytes(group)
 			}
 		}
 	}
 }
 
+// mayTargetBeLate is true without a measurement, which the resulting move then causes.
+func (p *planner) mayTargetBeLate(node *nodeLoad) bool {
+	return p.options.LateNodes == nil || p.options.LateNodes[node.ID] || p.options.Progress[node.ID].isSilent
+}
+
+// getJudgedAge returns for how long the rate of shard has been observed.
+func (r *receiverProgress) getJudgedAge(shard *shardProgress) time.Duration {
+	// A target that answers is not judged by its wait for the snapshot, which the shard's leader may cause.
+	// An inherited one that has never answered may be nearly complete.
+	if shard.fetchStartTime.IsZero() && (!r.isSilent || shard.isInherited) {
+		return 0
+	}
+	return r.sampleTime.Sub(cmp.Or(shard.fetchStartTime, shard.startTime))
+}
+
+// replaceOverdueTarget is replaceStraggler without a typical rate. It replaces only the first target of group.
+func (p *planner) replaceOverdueTarget(group cluster.GroupID, node *nodeLoad, remainingSeconds float64) bool {
+	placement, receiver := p.m.Shards[group], p.options.Progress[node.ID]
+	shard := receiver.shards[group]
+	age := receiver.getJudgedAge(shard)
+	isOverdue := age >= minOverdueAge && remainingSeconds > max(minOverdueTime, overdueFactor*age).Seconds()
+	if !isOverdue || !p.mayTargetBeLate(node) || shard.isStalled || countTargetChanges(placement) > 0 || p.areSourcesLate(placement) {
+		return false
+	}
+	return p.replaceTarget(group, node, filter(p.eligible, func(candidate *nodeLoad) bool {
+		return candidate.receiveWeight == 0 && p.canTakeOver(group, candidate)
+	})) != nil
+}
+
 // replaceStraggler reports whether it has given group another target than node, whose rebuilds need remainingSeconds.
 func (p *planner) replaceStraggler(group cluster.GroupID, node *nodeLoad, remainingSeconds, typicalRate float64) bool {
 	placement, size, receiver := p.m.Shards[group], p.shardBytes[group], p.options.Progress[node.ID]
 	shard, factor := receiver.shards[group], lateStragglerFactor
-	if isLate := p.options.LateNodes == nil || p.options.LateNodes[node.ID] || receiver.isSilent; !isLate {
+	if !p.mayTargetBeLate(node) {
 		if factor = timelyStragglerFactor; countTargetChanges(placement) > 0 {
 			return false
 		}
@@ -85,16 +122,11 @@ func (p *planner) replaceStraggler(group cluster.GroupID, node *nodeLoad, remain
 			factor = slowSourceStragglerFactor
 		}
 	}
-	// A target that answers is not judged by its wait for the snapshot, which the shard's leader may cause.
-	// An inherited one that has never answered may be nearly complete.
-	if shard.fetchStartTime.IsZero() && (!receiver.isSilent || shard.isInherited) {
-		return false
-	}
 	// The next target needs about as long for its snapshot.
 	startSeconds := max(minTargetStartTime, shard.fetchStartTime.Sub(shard.startTime)).Seconds()
 	isFaster := func(rate float64) bool { return factor*float64(size)/rate+startSeconds < remainingSeconds }
 	sampleBytes := min(max(minSampleShare*float64(size), minSampleBytes), maxSampleShare*float64(size))
-	age := receiver.sampleTime.Sub(cmp.Or(shard.fetchStartTime, shard.startTime))
+	age := receiver.getJudgedAge(shard)
 	if !isFaster(typicalRate) || age < minStragglerAge || age.Seconds() < sampleBytes/typicalRate ||
 		shard.isStalled || countTargetChanges(placement) >= maxTargetChangeCount || p.areSourcesLate(placement) {
 		return false

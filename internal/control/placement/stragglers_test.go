@@ -167,3 +167,45 @@ func TestNewControlLeaderJudgesOnlyTheProgressThatItHasMeasured(t *testing.T) {
 		})
 	}
 }
+
+func TestOverdueTargetIsReplacedOnceWithoutATypicalRate(t *testing.T) {
+	for name, test := range map[string]struct {
+		duration                         time.Duration
+		isLate, isSilent, areSourcesLate bool
+		changeCount                      int
+	}{
+		"late":             {duration: 15 * time.Minute, isLate: true, changeCount: 1},
+		"silent":           {duration: 15 * time.Minute, isSilent: true, changeCount: 1},
+		"timely":           {duration: 15 * time.Minute},
+		"late and in time": {duration: 5 * time.Minute, isLate: true},
+		"late sources":     {duration: 15 * time.Minute, isLate: true, areSourcesLate: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newTestMap(6, 6, 1)
+			setCapacities(m, func(cluster.NodeID) int64 { return 1 << 30 })
+			observed := slices.IndexFunc(m.Shards, func(shard *cluster.Placement) bool { return len(shard.Nodes) > 0 })
+			setState(m, m.Shards[observed].Nodes[0], cluster.NodeGone)
+			applyPlan(m, Options{})
+			*m.Control = *m.Control.Settle()
+			options := Options{Progress: RebuildProgress{}, IsRebalanceDeferred: true}
+			for age := time.Duration(0); age < 4*time.Minute; age += time.Second {
+				shard, now, answers := m.Shards[observed], time.Unix(0, 0).Add(age), map[cluster.NodeID]*Usage{}
+				target := subtract(shard.Nodes, shard.SourceNodes)[0]
+				options.Usages, options.LateNodes = makeUsages(m, modelShardBytes), map[cluster.NodeID]bool{target: test.isLate}
+				for _, source := range shard.SourceNodes {
+					options.LateNodes[source] = test.areSourcesLate
+				}
+				if !test.isSilent {
+					answers[target] = options.Usages[target]
+					answers[target].Replicas[cluster.GroupID(observed)] = ReplicaUsage{
+						ByteCount: modelShardBytes, MissingBytes: int64(modelShardBytes * (1 - age.Seconds()/test.duration.Seconds())),
+					}
+				}
+				options.Progress.RecordTargets(m, options.Usages, now)
+				options.Progress.RecordUsages(answers, now)
+				require.True(t, len(applyPlan(m, options)) == 0 || age == minOverdueAge, "a move after %s", age)
+			}
+			require.Equal(t, test.changeCount, countTargetChanges(m.Shards[observed]))
+		})
+	}
+}
