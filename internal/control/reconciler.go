@@ -77,9 +77,7 @@ func (t *rebuildTracker) observeMap(m *cluster.Map) {
 	wasRunning := t.isRunning
 	if m != nil && m.Version != t.mapVersion {
 		t.mapVersion = m.Version
-		t.isRunning = slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool {
-			return shard.Reason == cluster.MoveRebuild || slices.ContainsFunc(shard.HolderSets, cluster.HolderSet.IsRebuilding)
-		})
+		t.isRunning = slices.ContainsFunc(m.Shards, (*cluster.Placement).IsRebuilding)
 	}
 	if wasRunning || t.isRunning {
 		t.lastTime = time.Now()

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/repair/load"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 )
@@ -11,16 +12,22 @@ import (
 // dispatcher gives the node's scheduler its events and its clock, and performs its actions.
 type dispatcher struct {
 	service *Service
+	urgency urgencyTracker
 
 	mutex     sync.Mutex
 	scheduler *schedule.Scheduler
 	// fetches holds the channel on which each job receives its fetches. It has capacity for one per source.
 	fetches map[*schedule.Job]chan schedule.Fetch
 	timer   *time.Timer
+	// windowTimers clear the window of each source paceLifetime after its latest probe has ended.
+	windowTimers map[cluster.NodeID]*time.Timer
 }
 
 func newDispatcher(service *Service) *dispatcher {
-	return &dispatcher{service: service, scheduler: schedule.New(service.config.MemoryBytes), fetches: map[*schedule.Job]chan schedule.Fetch{}}
+	return &dispatcher{
+		service: service, scheduler: schedule.New(service.config.MemoryBytes),
+		fetches: map[*schedule.Job]chan schedule.Fetch{}, windowTimers: map[cluster.NodeID]*time.Timer{},
+	}
 }
 
 // submit returns the channel of the job's fetches. finish must follow.
@@ -71,6 +78,9 @@ func (d *dispatcher) applyEvent(event func(now time.Time)) {
 		d.fetches[fetch.Job] <- fetch
 	}
 	for _, probe := range actions.Probes {
+		if timer := d.windowTimers[probe.Source]; timer != nil {
+			timer.Stop()
+		}
 		s.config.Endpoint.SetRepairWindow(probe.Source, probe.Pace.WindowBytes)
 		// A probe needs a job, whose goroutine Close still waits for.
 		s.tasks.Go(func() { d.sendProbe(probe) })
@@ -85,10 +95,14 @@ func (d *dispatcher) applyEvent(event func(now time.Time)) {
 
 func (d *dispatcher) sendProbe(probe schedule.Probe) {
 	d.service.RecordProbe()
+	d.urgency.recordPace(probe.Pace)
 	// The link's fetches report a source that does not answer.
 	response, roundTrip := load.MeasureCall(d.service.ctx, d.service.config.Endpoint, probeMethod, probe.Source, &probe.Pace)
 	if response != nil {
 		d.service.metrics.probeDuration.Observe(roundTrip.Seconds())
 	}
-	d.applyEvent(func(now time.Time) { d.scheduler.EndProbe(now, probe.Source, roundTrip, response) })
+	d.applyEvent(func(now time.Time) {
+		d.scheduler.EndProbe(now, probe.Source, roundTrip, response)
+		d.windowTimers[probe.Source] = time.AfterFunc(paceLifetime, func() { d.service.config.Endpoint.ClearRepairWindow(probe.Source) })
+	})
 }

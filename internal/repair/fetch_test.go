@@ -26,6 +26,7 @@ import (
 type testNode struct {
 	*inventorytest.Fixture
 	*Service
+	network *transporttest.Network
 }
 
 func runWithNodes(t *testing.T, nodeCount int, test func(*testing.T, []testNode)) {
@@ -45,7 +46,7 @@ func runWithNodes(t *testing.T, nodeCount int, test func(*testing.T, []testNode)
 			s.store.GetTable = f.GetTable
 			s.registerPeerMethods()
 			t.Cleanup(s.Close)
-			nodes = append(nodes, testNode{f, s})
+			nodes = append(nodes, testNode{f, s, c.Network})
 		}
 		test(t, nodes)
 	})

@@ -1,11 +1,16 @@
 package repair
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/repair/pace"
 )
 
@@ -37,5 +42,28 @@ func TestBatchIgnoresLatencyThatItDidNotCause(t *testing.T) {
 		for _, node := range nodes {
 			require.False(t, node.GetStatus().IsThrottled)
 		}
+	})
+}
+
+func TestFinishedBackfillDoesNotThrottleItsConnection(t *testing.T) {
+	runWithNodes(t, 2, func(t *testing.T, nodes []testNode) {
+		nodes[0].network.SetConditions(transporttest.Conditions{Delay: 10 * time.Millisecond})
+		method := peer.Method[peer.Empty, []byte]{Name: "test.download", Class: transport.ClassRepair}
+		method.Handle(nodes[1].config.Endpoint, func(context.Context, cluster.NodeID, *peer.Empty) (*[]byte, error) {
+			return new(make([]byte, 512<<10)), nil
+		})
+		measureDownload := func() time.Duration {
+			startTime := time.Now()
+			_, err := method.Call(t.Context(), nodes[0].config.Endpoint, 2, &peer.Empty{})
+			require.NoError(t, err)
+			return time.Since(startTime)
+		}
+		measureDownload()
+		initialDuration := measureDownload()
+		require.EqualValues(t, 1, nodes[0].runBatch(t, nodes[1].AddBodies(1, 1000), 2).storedCount)
+		time.Sleep(2 * paceLifetime)
+		// The first response uses the credit of the backfill.
+		measureDownload()
+		require.Equal(t, initialDuration, measureDownload())
 	})
 }

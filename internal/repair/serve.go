@@ -84,12 +84,13 @@ func (s *Service) handleProbe(ctx context.Context, receiver cluster.NodeID, requ
 	}, nil
 }
 
-// paceLifetime ends the rate of a receiver that no longer fetches or probes. Fragments share its connection, and would
-// otherwise keep the last rate of a backfill for ever.
+// paceLifetime ends the rate and the window of a receiver that no longer fetches or probes. Fragments share its connection,
+// and would otherwise keep the last ones of a backfill for ever.
 const paceLifetime = 5 * time.Second
 
 // applyPace returns the receiver's rate, and its share of this node's upload.
 func (s *Service) applyPace(receiver cluster.NodeID, requested schedule.Pace) (bytesPerSecond int64, share float64) {
+	s.dispatcher.urgency.recordPace(requested)
 	s.uploadMutex.Lock()
 	defer s.uploadMutex.Unlock()
 	bytesPerSecond, share = s.uploads.Allocate(time.Now(), receiver, requested, s.getUploadLimit())

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/coding/fragments"
 	"github.com/kavrel/kavrel/internal/repair/pace"
@@ -49,4 +50,35 @@ func TestOnlyUrgentDecodesSkipTheSlowStart(t *testing.T) {
 			require.Equal(t, !priority.IsUrgent(), f.sumMetric(gaugeName) > initialRate, "priority=%d", priority)
 		}
 	})
+}
+
+func TestTransitionYieldsToARebuild(t *testing.T) {
+	const chunkSize, bytesPerSecond, replicatedCount, queuedCount = 64 << 10, 128 << 10, 50, 150
+	for _, loss := range []string{"node", "bodies"} {
+		t.Run(loss, func(t *testing.T) {
+			runCodingScenario(t, simcluster.Config{NodeCount: 7, ChunkSize: chunkSize}, 7, "", func(t *testing.T, f *fixture) {
+				leader, lost, _ := f.getShardMachines()
+				f.putObject(leader, "replicated", replicatedCount*chunkSize)
+				f.putCodedObject("queued", queuedCount*chunkSize)
+				f.requireHealed()
+				requireAdminCall(t, leader, adminapi.UpdateSettings, adminapi.Settings{RepairBytesPerSecond: new(int64(bytesPerSecond)), ErasureCode: new("2+2")})
+				f.waitUntil("the coding runs", time.Minute, func() bool { return len(f.listStripes()) > 0 })
+				if loss == "node" {
+					lost.Kill()
+					requireAdminCall(t, leader, adminapi.RemoveNode, adminapi.RemoveRequest{Node: lost.Name})
+				} else {
+					f.wipeBodies(lost)
+				}
+				startTime, initialCount := time.Now(), len(f.listStripes())
+				require.NoError(t, f.WaitHealed(healTimeout))
+				healedCount := len(f.listStripes())
+				t.Logf("%d stripes in %s", healedCount-initialCount, time.Since(startTime))
+				// Two voters send the bodies, and the handshake reserve and the burst take 5/16 of this cap.
+				require.Less(t, time.Since(startTime).Seconds(), 1.25*(replicatedCount+queuedCount)*chunkSize/(2*bytesPerSecond*11/16))
+				require.Greater(t, healedCount, initialCount+1, "coding continues")
+				require.Less(t, healedCount, initialCount+10)
+				f.waitUntil("the coding has its full rate", 30*time.Second, func() bool { return len(f.listStripes()) > healedCount+5 })
+			})
+		})
+	}
 }

@@ -57,6 +57,8 @@ type Service struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup
+	// resumeTime holds the earliest start of a deferrable stripe during a rebuild. It is empty while one waits for that time or runs.
+	resumeTime chan time.Time
 
 	mutex  sync.Mutex
 	shards map[*multiraft.Group]*shardEncoder
@@ -85,6 +87,8 @@ var (
 // Start registers the peer methods and starts the background work.
 func Start(config Config) *Service {
 	s := &Service{config: config, memory: fragments.NewBudget(config.MemoryBytes), shards: map[*multiraft.Group]*shardEncoder{}}
+	s.resumeTime = make(chan time.Time, 1)
+	s.resumeTime <- time.Time{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	factory := promauto.With(config.Registerer)
 	describe := func(name, help string) prometheus.CounterOpts {

@@ -1,6 +1,7 @@
 package encoder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,6 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/repair/pace"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
@@ -47,7 +47,7 @@ type backoff struct {
 }
 
 // codeStripes returns the number of stripes that it has committed, and the error of the last that failed.
-// Unless they restore redundancy, they wait for the slow start, and some may be left to a later step.
+// Unless they restore redundancy, they wait for the slow start and for rebuilds, and some may be left to a later step.
 func (r *round) codeStripes(ctx context.Context, stripes []stripeplan.Members, members map[chunk.ID]member, cause stripeCause) (committedCount int, err error) {
 	if len(stripes) > 0 && time.Now().Before(r.backoff.retryTime) {
 		return 0, r.backoff.cause
@@ -60,7 +60,7 @@ func (r *round) codeStripes(ctx context.Context, stripes []stripeplan.Members, m
 		}
 		return byteCount > r.config.MaxStripeBytes
 	})
-	var abandonErr error
+	var abandonErr, admitErr error
 	var mutex sync.Mutex
 	var jobs sync.WaitGroup
 	failureCount := 0
@@ -79,11 +79,11 @@ func (r *round) codeStripes(ctx context.Context, stripes []stripeplan.Members, m
 		if !cause.isUrgent && time.Since(startTime) > maxDeferrableStepDuration {
 			break
 		}
-		release, admitErr := r.admitStripe(ctx, planned.ComputeStoredBytes(r.code), cause)
-		if admitErr != nil {
+		var release func()
+		if release, admitErr = r.admitStripe(ctx, planned.ComputeStoredBytes(r.code), cause); admitErr != nil {
 			break
 		}
-		if !shouldContinue() {
+		if admitErr = r.checkTargets(); admitErr != nil || !shouldContinue() {
 			release()
 			break
 		}
@@ -110,22 +110,16 @@ func (r *round) codeStripes(ctx context.Context, stripes []stripeplan.Members, m
 		delay := min(max(2*r.backoff.delay, roundInterval), maxRetryDelay)
 		r.backoff = backoff{abandonErr, delay, time.Now().Add(delay)}
 	}
-	return committedCount, err
+	return committedCount, cmp.Or(err, admitErr)
 }
 
-// admitStripe takes the memory first, which bounds the stripes that wait for the slow start, and so its floor.
-func (r *round) admitStripe(ctx context.Context, byteCount int64, cause stripeCause) (release func(), err error) {
-	if cause.isUrgent {
-		return r.memory.Acquire(ctx, 0, byteCount)
+// checkTargets returns an error unless r.targets are those of the current map.
+func (r *round) checkTargets() error {
+	current, err := r.listTargets()
+	if err == nil && !slices.EqualFunc(current, r.targets, slices.Equal) {
+		return errors.New("the holders changed during the coding of a stripe")
 	}
-	if release, err = r.memory.Acquire(ctx, fragments.PriorityMove, byteCount); err != nil {
-		return nil, err
-	}
-	if err := r.config.Repair.Pacer.WaitForAdmission(ctx, pace.NewStripe, byteCount); err != nil {
-		release()
-		return nil, err
-	}
-	return release, nil
+	return err
 }
 
 // codeStripe changes no row until its last step. So after a failure or a crash at any point, the members are as they
@@ -153,8 +147,8 @@ func (r *round) codeStripe(ctx context.Context, planned stripeplan.Members, memb
 		return err
 	}
 	releaseMemory()
-	if current, err := r.listTargets(); err != nil || !slices.EqualFunc(current, r.targets, slices.Equal) {
-		return errors.Join(errors.New("the holders changed during the coding of a stripe"), err)
+	if err := r.checkTargets(); err != nil {
+		return err
 	}
 	if err := r.propose(ctx, &object.Command{CommitStripe: &object.CommitStripe{Stripe: *stripe}}); err != nil {
 		return err

@@ -108,6 +108,11 @@ func (s HolderSet) IsRebuilding() bool {
 	return slices.ContainsFunc(s.Slots, func(slot HolderSlot) bool { return slot.Reason == HolderMoveRebuild })
 }
 
+// IsRebuilding reports whether a replica or a slot of p moves away from a lost node.
+func (p *Placement) IsRebuilding() bool {
+	return p.Reason == MoveRebuild || slices.ContainsFunc(p.HolderSets, HolderSet.IsRebuilding)
+}
+
 // ListHolders returns the holder of each slot of each set of p.
 func (p *Placement) ListHolders() (nodes []NodeID) {
 	for _, set := range p.HolderSets {

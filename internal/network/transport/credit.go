@@ -25,11 +25,16 @@ func (t *Transport) SetRepairWindow(node cluster.NodeID, windowBytes int64) {
 	t.getRemoteNode(node).repairWindowBytes.Store(max(windowBytes, minWindowBytes))
 }
 
+// ClearRepairWindow removes the bound of SetRepairWindow at the next read.
+func (t *Transport) ClearRepairWindow(node cluster.NodeID) {
+	t.getRemoteNode(node).repairWindowBytes.Store(0)
+}
+
 // creditState is the flow control of one socket.
 type creditState struct {
 	// readOffset and grantedOffset belong to the reading goroutine, and writeOffset to the writing one.
 	readOffset, grantedOffset, writeOffset int64
-	// writeLimit is the offset of the latest frameCredit, or zero before the first.
+	// writeLimit is the offset of the latest frameCredit, or zero if there is no bound.
 	writeLimit atomic.Int64
 	raised     chan struct{}
 }
@@ -40,6 +45,10 @@ func (c *connection) grantCredit() {
 		return
 	}
 	state, windowBytes := &c.socket.credit, c.remote.repairWindowBytes.Load()
+	if windowBytes == 0 && state.grantedOffset != 0 {
+		state.grantedOffset = 0
+		c.sendControl(frameCredit, 0)
+	}
 	if limit := state.readOffset + windowBytes; windowBytes > 0 && limit-state.grantedOffset >= min(windowBytes, max(windowBytes/creditsPerWindow, minPacerSliceSize)) {
 		state.grantedOffset = limit
 		c.sendControl(frameCredit, uint64(limit))

@@ -29,6 +29,8 @@ func TestRepairSendsAtMostOneWindowPerRoundTrip(t *testing.T) {
 			require.Greater(t, bytesPerRoundTrip, windowBytes/2)
 		}
 		require.Equal(t, unboundedDuration, measureDownload(transport.ClassBody))
+		f.client.ClearRepairWindow(serverID)
+		require.Equal(t, unboundedDuration, measureDownload(transport.ClassRepair))
 	})
 }
 

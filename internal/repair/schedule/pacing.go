@@ -56,6 +56,9 @@ type Pace struct {
 	WindowBytes int64 `cbor:"-"`
 }
 
+// IsUrgent reports whether the link carries bodies that lack a copy.
+func (p Pace) IsUrgent() bool { return p.Weight > PriorityMove.getWeight() }
+
 // ProbeResponse is a source's answer to a Probe. Field 7 is retired.
 type ProbeResponse struct {
 	// SentBytes counts the bytes that the source has sent on the link since the previous probe.
