@@ -413,6 +413,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Expired access keys filled the cluster map](bug-expired-keys-fill-the-map.md)
 - [Gaps in policies and quotas](bug-gaps-in-policies-and-quotas.md)
 - [A quota was exceeded during a split](bug-quota-is-exceeded-during-a-split.md)
+- [A resumed node ignored a new quota](bug-resumed-node-ignored-a-quota.md)
 
 ### S3 requests
 
@@ -513,6 +514,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Pauses raised the repair rate without a bound](bug-pauses-raise-the-repair-rate.md)
 - [The usual latency tails of many sources slow a rebuild](bug-usual-tails-of-sources-add-up.md)
 - [One refused page restarted a whole snapshot](bug-refused-page-restarts-a-snapshot.md)
+- [Coding starved a rebuild](bug-coding-starved-a-rebuild.md)
+- [The last window of a backfill throttled later fragment rebuilds](bug-backfill-window-throttled-fragments.md)
+- [A very slow target kept its shards if there were fewer than three targets](bug-slow-target-without-a-typical-rate.md)
 
 ### Commands and the console
 
@@ -538,6 +542,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`status` did not name what had stalled](bug-stalls-are-not-named.md)
 - [`status` blamed space for unmounted disks](bug-status-blames-space-for-unmounted-disks.md)
 - [`status` said that uploads fit on volumes without inodes](bug-status-ignores-inodes.md)
+- [`verify` failed, or skipped fragments, while slots moved](bug-verify-failed-while-slots-moved.md)
 
 ### Resources and proxies
 
