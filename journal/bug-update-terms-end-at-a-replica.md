@@ -9,6 +9,7 @@
 
 **Fix.** A replica keeps the terms of a received state apart from its own, and sends them on. The next destination counts each as one lower, since it may have made an unreplicated change in that very term.
 An import marks only the parts that it changes, with the term of its remote. That remote's next change then wins, and a source that never changed the part does not.
+A review of that fix found the same loss where C restores the bucket from B with `bucket import`. So an import from a Kavrel cluster also keeps the remote's terms.
 
 | Option | Verdict |
 |---|---|
@@ -19,4 +20,4 @@ An import marks only the parts that it changes, with the term of its remote. Tha
 
 **What remains.** A part that a client of the importing site has changed in a later term keeps that term, also if an import then replaces its value.
 
-**Tests.** `shard.TestUpdateTermsFollowAChainOfSites` and `shard.TestImportedHoldOutranksASourceOnlyInAReplicatedBucket`.
+**Tests.** `scenarios.TestImportedStateKeepsItsRankAtAFormerSource`, `shard.TestUpdateTermsFollowAChainOfSites` and `shard.TestImportedHoldOutranksASourceOnlyInAReplicatedBucket`.

@@ -16,14 +16,15 @@ const hintSlotCount = 32 << 10
 
 // lookupKey is equal for Get queries that have the same answer.
 type lookupKey struct {
-	bucket     cluster.BucketID
-	revision   uint64
-	key        string
-	versionID  object.VersionID
-	byteRange  object.Range
-	partNumber int
-	hasRange   bool
-	isHead     bool
+	bucket          cluster.BucketID
+	revision        uint64
+	key             string
+	versionID       object.VersionID
+	byteRange       object.Range
+	partNumber      int
+	hasRange        bool
+	isHead          bool
+	includesUpdates bool
 	// caller is zero in the key of a hint.
 	caller object.Caller
 }
@@ -32,7 +33,7 @@ func newLookupKey(query *object.Query) lookupKey {
 	get := query.Get
 	key := lookupKey{
 		bucket: query.Bucket, revision: query.BucketRevision, key: query.Key,
-		versionID: get.VersionID, partNumber: get.PartNumber, isHead: get.IsHead,
+		versionID: get.VersionID, partNumber: get.PartNumber, isHead: get.IsHead, includesUpdates: get.IncludesUpdates,
 	}
 	if get.Range != nil {
 		key.hasRange, key.byteRange = true, *get.Range

@@ -75,6 +75,8 @@ func (t *transaction) adoptState(row *versionRow, operation *object.Import) (isC
 	previous, incoming := row.Attributes, &operation.Version.Attributes
 	if operation.Stamp.Approval != 0 {
 		incoming = row.Updates.MergeState(&row.Attributes, *incoming, operation.Updates)
+	} else {
+		row.Updates.InheritFrom(operation.Updates)
 	}
 	isChanged = row.Attributes.AdoptState(incoming, t.getReachedUnixMilli())
 	if operation.Stamp.Approval == 0 && !t.isUnreplicatedCopy(row) {
@@ -148,9 +150,8 @@ func (t *transaction) importAbsentVersion(operation *object.Import, put *object.
 	}
 	if operation.Stamp.Approval == 0 {
 		row.Updates.Restoration = t.getUpdateTerm()
-	} else {
-		row.Updates.InheritFrom(operation.Updates)
 	}
+	row.Updates.InheritFrom(operation.Updates)
 	row.Stamp, row.IsImported, row.NoncurrentUnixMilli = operation.Stamp, true, operation.NoncurrentUnixMilli
 	t.insertVersion(t.name, row)
 	return &object.Result{}

@@ -133,6 +133,9 @@ func (v *view) readVersion(row *versionRow, query *object.GetQuery) *object.Quer
 	if result.Error != nil {
 		return result
 	}
+	if query.IncludesUpdates {
+		result.Updates = &row.Updates
+	}
 	if query.PartNumber > 0 {
 		result.Offset, result.Length, result.Error = v.locatePart(row, query.PartNumber)
 	} else if offset, length, isSatisfiable := query.Range.Resolve(row.Size); isSatisfiable {

@@ -370,3 +370,41 @@ func TestImportedReplicaThatARecoveryLostHasItsHiddenVersions(t *testing.T) {
 		require.Empty(t, *requireAdminCall(t, asked, adminapi.ListOrphanedBuckets, adminapi.Empty{}))
 	})
 }
+
+func TestImportedStateKeepsItsRankAtAFormerSource(t *testing.T) {
+	for name, isUpdated := range map[string]bool{"first import": false, "update": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				const restoredName = "restored"
+				m := f.GetMachine(0)
+				importReplica := func() {
+					request := adminapi.BucketImport{Bucket: restoredName, Remote: simcluster.SelfRemote.Name, RemoteBucket: replicaName, UpdatesState: isUpdated}
+					requireAdminCall(t, m, adminapi.PrepareImport, request)
+					require.Zero(t, requireAdminCall(t, m, adminapi.ImportPage, request).FailedCount)
+				}
+				f.replicateToSelf(m)
+				for _, key := range []string{"replaced", "unreplicated"} {
+					f.putObject(m, key, objectSize)
+					f.requireStatus(http.StatusOK, m, http.MethodPut, key+"?tagging", formatTagging("replicated"))
+				}
+				f.waitForModel(m)
+				requireAdminCall(t, m, adminapi.RemoveReplication, adminapi.ReplicationRequest{Bucket: bucketName})
+				f.requireStatus(http.StatusOK, m, http.MethodPut, "unreplicated?tagging", formatTagging("first"))
+				requireAdminCall(t, m, adminapi.PromoteBucket, adminapi.ReplicaRequest{Bucket: replicaName})
+				if isUpdated {
+					importReplica()
+				}
+				require.Equal(t, http.StatusOK, f.sendToReplica(m, http.MethodPut, "/replaced?tagging", formatTagging("second")).Status)
+				importReplica()
+
+				sourceID := f.GetMap().Buckets[restoredName].GetGlobalID(f.GetMap().ClusterID)
+				requireAdminCall(t, m, adminapi.ApproveSource, adminapi.ReplicaRequest{Bucket: bucketName, Source: sourceID})
+				requireAdminCall(t, m, adminapi.AddReplication, adminapi.ReplicationRequest{Bucket: restoredName, Remote: simcluster.SelfRemote.Name, RemoteBucket: bucketName})
+				f.waitForReplication(m, restoredName)
+				for key, value := range map[string]string{"replaced": "second", "unreplicated": "first"} {
+					require.Contains(t, string(f.requireStatus(http.StatusOK, m, http.MethodGet, key+"?tagging", nil).Body), value, key)
+				}
+			})
+		})
+	}
+}

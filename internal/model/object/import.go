@@ -83,10 +83,10 @@ func (u *UpdateTerms) listParts() [4]*uint32 {
 	return [4]*uint32{&u.Tags, &u.ACL, &u.Retention, &u.LegalHold}
 }
 
-// InheritFrom records the values of a state that a source has sent.
+// InheritFrom records the values of a state that a source has sent, or that an import has copied.
 func (u *UpdateTerms) InheritFrom(source UpdateTerms) {
 	for index, value := range source.listParts() {
-		u.Inherited[index] = max(*value, source.Inherited[index])
+		u.Inherited[index] = max(u.Inherited[index], *value, source.Inherited[index])
 	}
 }
 

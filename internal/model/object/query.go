@@ -58,6 +58,8 @@ type GetQuery struct {
 	PartNumber int `cbor:"3,keyasint,omitempty"`
 	// IsHead omits the extents.
 	IsHead bool `cbor:"4,keyasint,omitempty"`
+	// IncludesUpdates asks for QueryResult.Updates.
+	IncludesUpdates bool `cbor:"225,keyasint,omitempty" since:"5"`
 }
 
 // Pin names the immutable content of a version, which stays readable for some epochs after the version is removed.
@@ -234,6 +236,7 @@ type QueryResult struct {
 	CompleteTime      CompleteTime       `cbor:"222,keyasint,omitzero"`
 	HiddenBuckets     []cluster.BucketID `cbor:"223,keyasint,omitempty"`
 	Transfer          *Transfer          `cbor:"224,keyasint,omitzero"`
+	Updates           *UpdateTerms       `cbor:"225,keyasint,omitzero"`
 	// HasCallEffect answers only a query of cluster.Version5, so it needs no since tag.
 	HasCallEffect bool `cbor:"115,keyasint,omitempty"`
 }

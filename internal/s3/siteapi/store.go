@@ -1,6 +1,7 @@
 package siteapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -53,10 +54,9 @@ func (s *Store) runCommand(ctx context.Context, command *object.Command, body *o
 }
 
 func (s *Store) newImport(version *Version) *object.Import {
-	operation := &object.Import{Version: version.Version, NoncurrentUnixMilli: version.NoncurrentUnixMilli, KeepsState: s.KeepsState}
+	operation := &object.Import{Version: version.Version, NoncurrentUnixMilli: version.NoncurrentUnixMilli, Updates: version.Updates, KeepsState: s.KeepsState}
 	if s.Approval != 0 {
 		operation.Stamp = object.Stamp{Approval: s.Approval, Position: version.Stamp}
-		operation.Updates = version.Updates
 	}
 	return operation
 }
@@ -139,8 +139,8 @@ func (s *Store) GetCompleteTime(ctx context.Context, incarnation uint64) (unixMi
 }
 
 // FindVersion returns the visible version or delete marker of key with the sequence of summary, or nil.
-func (s *Store) FindVersion(ctx context.Context, key string, summary *object.Summary) (*object.Version, error) {
-	query := &object.Query{Bucket: s.Bucket.ID, Key: key, Caller: s.Caller, Get: &object.GetQuery{VersionID: summary.GetVersionID(), IsHead: true}}
+func (s *Store) FindVersion(ctx context.Context, key string, summary *object.Summary) (*Version, error) {
+	query := &object.Query{Bucket: s.Bucket.ID, Key: key, Caller: s.Caller, Get: &object.GetQuery{VersionID: summary.GetVersionID(), IsHead: true, IncludesUpdates: true}}
 	result, err := s.Gateway.Query(ctx, s.Bucket, query)
 	switch {
 	case err != nil:
@@ -148,7 +148,7 @@ func (s *Store) FindVersion(ctx context.Context, key string, summary *object.Sum
 	case result.Version == nil && !errors.Is(result.Error, object.ErrNoSuchVersion):
 		return nil, result.Error.AsError()
 	case result.Version != nil && result.Version.Sequence == summary.Sequence:
-		return new(*result.Version), nil
+		return &Version{Key: key, Version: *result.Version, Updates: *cmp.Or(result.Updates, &object.UpdateTerms{})}, nil
 	case !summary.HasVersionID:
 		// An undelete gives a second null version an ID.
 		return s.FindVersion(ctx, key, &object.Summary{Sequence: summary.Sequence, HasVersionID: true})
@@ -164,18 +164,17 @@ func (s *Store) CompareVersion(ctx context.Context, version *Version) (isDiffere
 
 // DescribeVersion returns the version of entry with its parts, or nil if it is gone.
 func (s *Store) DescribeVersion(ctx context.Context, entry *object.ListEntry) (*Version, error) {
-	stored, err := s.FindVersion(ctx, entry.Key, &entry.Version)
-	if stored == nil {
+	version, err := s.FindVersion(ctx, entry.Key, &entry.Version)
+	if version == nil {
 		return nil, err
 	}
-	version := &Version{Key: entry.Key, Version: *stored}
-	for len(version.Parts) < stored.PartCount {
-		parts := &object.PartsQuery{VersionID: stored.GetVersionID(), AfterNumber: len(version.Parts), Limit: object.MaxPageSize}
+	for len(version.Parts) < version.PartCount {
+		parts := &object.PartsQuery{VersionID: version.GetVersionID(), AfterNumber: len(version.Parts), Limit: object.MaxPageSize}
 		result, err := s.Gateway.Query(ctx, s.Bucket, &object.Query{Bucket: s.Bucket.ID, Key: entry.Key, Caller: s.Caller, Parts: parts})
 		if err != nil {
 			return nil, err
 		}
-		if result.Error != nil || result.Version.Sequence != stored.Sequence || len(result.Parts) == 0 {
+		if result.Error != nil || result.Version.Sequence != version.Sequence || len(result.Parts) == 0 {
 			return nil, object.ErrVersionChanged
 		}
 		version.Parts = append(version.Parts, result.Parts...)
