@@ -16,4 +16,6 @@ A later term is exempt, because the writes of a promoted site outrank its former
 
 **Cost.** Such a migration must continue in a new bucket, or after the deletion of the named versions. The failed import has added second copies of the noncurrent versions.
 
-**Test.** `shard.TestImportRefusesACurrentVersionBelowOneThatIsNotNewer`.
+**The check first refused a valid restore.** A version that is current again at a replica in another store is imported under two IDs, and both were marked current. `clients.TestReplicaAtMinIORestoresTheHistory` failed if the higher one arrived first. Only that one is current now.
+
+**Tests.** `shard.TestImportRefusesACurrentVersionBelowOneThatIsNotNewer` and `remote.TestOnlyTheSecondIDOfARepeatedVersionIsCurrent`.

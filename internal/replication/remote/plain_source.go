@@ -153,6 +153,9 @@ func orderHistory(entries []Entry, isReplica bool) []Entry {
 		highest, bySequence[current.Summary.Sequence] = max(highest, current.Summary.Sequence), current
 	}
 	if current.Summary.Sequence != highest {
+		original := current
+		original.Summary.IsNoncurrent = true
+		bySequence[original.Summary.Sequence] = original
 		current.Summary.Sequence, current.Summary.HasVersionID, current.IsSequenceDerived = highest+1, true, true
 		bySequence[highest+1] = current
 	}

@@ -35,3 +35,14 @@ func TestImportKeepsTheLastCopyOfEachVersionAndTheCurrentOne(t *testing.T) {
 		require.Empty(t, lastCopies)
 	})
 }
+
+func TestOnlyTheSecondIDOfARepeatedVersionIsCurrent(t *testing.T) {
+	entries := orderHistory([]Entry{
+		{HasOrigin: true, Summary: object.Summary{Sequence: 5}},
+		{HasOrigin: true, Summary: object.Summary{Sequence: 9, IsNoncurrent: true}},
+	}, true)
+	require.Len(t, entries, 3)
+	for index, entry := range entries {
+		require.Equal(t, index > 0, entry.Summary.IsNoncurrent, "sequence %d", entry.Summary.Sequence)
+	}
+}
