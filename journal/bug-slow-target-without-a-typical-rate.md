@@ -11,7 +11,7 @@ Stragglers are judged by the median of at least three targets. The other rule ne
 Without a typical rate, a late or silent target is replaced once it has been observed for 30 s and its remaining time exceeds five minutes and four times its age. Only the first target of a shard is replaced so.
 If every link is equally slow, that discards at most a fifth of one rebuild's expected time. An assumed typical rate was not built, because no value fits both a LAN and a capped link.
 
-The tester's case then ended in 43 to 61 s in four of five runs. In the fifth the slow node still lacked bodies after 90 s, and its log was not kept.
+The tester's case then ended in 39 to 61 s in ten of eleven runs. In the other the slow node still lacked bodies after 90 s, and its log was not kept.
 
 ## Tests
 

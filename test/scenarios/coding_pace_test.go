@@ -53,7 +53,7 @@ func TestOnlyUrgentDecodesSkipTheSlowStart(t *testing.T) {
 }
 
 func TestTransitionYieldsToARebuild(t *testing.T) {
-	const chunkSize, bytesPerSecond, replicatedCount, queuedCount = 64 << 10, 128 << 10, 50, 150
+	const chunkSize, bytesPerSecond, replicatedCount, queuedCount = 64 << 10, 128 << 10, 75, 225
 	for _, loss := range []string{"node", "bodies"} {
 		t.Run(loss, func(t *testing.T) {
 			runCodingScenario(t, simcluster.Config{NodeCount: 7, ChunkSize: chunkSize}, 7, "", func(t *testing.T, f *fixture) {
@@ -76,7 +76,7 @@ func TestTransitionYieldsToARebuild(t *testing.T) {
 				// Two voters send the bodies, and the handshake reserve and the burst take 5/16 of this cap.
 				require.Less(t, time.Since(startTime).Seconds(), 1.25*(replicatedCount+queuedCount)*chunkSize/(2*bytesPerSecond*11/16))
 				require.Greater(t, healedCount, initialCount+1, "coding continues")
-				require.Less(t, healedCount, initialCount+10)
+				require.Less(t, healedCount, initialCount+15)
 				f.waitUntil("the coding has its full rate", 30*time.Second, func() bool { return len(f.listStripes()) > healedCount+5 })
 			})
 		})
