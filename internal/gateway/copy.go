@@ -42,6 +42,9 @@ func (u *upload) copyContent(ctx context.Context, source *object.StoredContent) 
 	if u.bucket.ID == 0 {
 		return nil, object.ErrNoSuchBucket
 	}
+	if err := u.checkSpace(ctx, source.Result.Length); err != nil {
+		return nil, err
+	}
 	g, sourceTarget := u.gateway, shardclient.SelectKey(source.Bucket, source.Key)
 	chunkCount := min(g.writes.Memory.GetCapacity()/copyMemoryDivisor/int64(g.GetMap().ChunkSize), maxCopyChunkCount)
 	window := &copyWindow{limit: minCopyChunkCount, finished: make(chan time.Duration, max(chunkCount, minCopyChunkCount))}

@@ -89,6 +89,9 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 	if u.command.Put != nil && !source.body.IsCopy {
 		u.startTime = cmp.Or(source.body.StartTime, time.Now())
 	}
+	if err := u.checkSpace(ctx, source.body.Size); err != nil {
+		return nil, err
+	}
 	last, err := source.readChunk(ctx)
 	isStreamed := err == nil && !source.isFinished
 	if isStreamed {

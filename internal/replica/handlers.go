@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/repair/pace"
 	"github.com/kavrel/kavrel/internal/scrub"
@@ -62,6 +63,11 @@ func (s *Service) handleGetTerm(_ context.Context, _ cluster.NodeID, request *sh
 		return &shardrpc.TermResponse{}, nil
 	}
 	return &shardrpc.TermResponse{Replica: status.ID, Term: group.GetTermView().Term}, nil
+}
+
+func (s *Service) handleMeasureSpace(context.Context, cluster.NodeID, *peer.Empty) (*shardrpc.SpaceResponse, error) {
+	byteCount, err := s.config.Bodies.MeasureWritableBytes()
+	return &shardrpc.SpaceResponse{WritableBytes: byteCount}, err
 }
 
 func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, request *shardrpc.StoreRequest, bodies []*buffer.Buffer) (response *shardrpc.StoreResponse, _ []*buffer.Buffer, _ error) {

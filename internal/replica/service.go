@@ -73,6 +73,7 @@ func Start(config Config) *Service {
 	shardrpc.GetRoute.Handle(config.Endpoint, s.handleGetRoute)
 	shardrpc.GetTerm.HandleInline(config.Endpoint, s.handleGetTerm)
 	shardrpc.StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
+	shardrpc.MeasureSpace.Handle(config.Endpoint, s.handleMeasureSpace)
 	shardrpc.ReadBody.HandleWithBodies(config.Endpoint, s.handleReadBody)
 	shardrpc.Propose.Handle(config.Endpoint, s.handlePropose)
 	shardrpc.ProposeMany.Handle(config.Endpoint, s.handleProposeMany)

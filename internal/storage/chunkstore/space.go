@@ -42,6 +42,24 @@ func (s *Store) GetSpace() (space Space) {
 	return space
 }
 
+// MeasureWritableBytes returns an upper bound of the bodies that clients can store until space is freed.
+// Unlike GetSpace, it asks the file systems. It fails while a disk is out of service, because that may return at any time.
+func (s *Store) MeasureWritableBytes() (byteCount int64, err error) {
+	for _, v := range s.volumes {
+		if v.isDraining.Load() {
+			continue
+		}
+		if !v.isUsable() {
+			return 0, fmt.Errorf("measure %s: %w", v.device.directory, ErrNoDisk)
+		}
+		if _, err := v.refreshUsage(ClassClient); err != nil {
+			return 0, err
+		}
+		byteCount += v.preallocatedBytes.Load()
+	}
+	return byteCount + s.GetSpace().AvailableBytes, nil
+}
+
 // checkDrainSpace returns ErrFull unless the bodies of drained fit on the other disks.
 func (s *Store) checkDrainSpace(drained *volume) error {
 	var requiredBytes, availableBytes int64

@@ -24,6 +24,8 @@ type volume struct {
 	diskID atomic.Uint64
 	// badCopyCount is DiskStatus.BadCopyCount.
 	badCopyCount atomic.Int64
+	// preallocatedBytes is the space in the writers' segments that has no record yet.
+	preallocatedBytes atomic.Int64
 	// isInService is written under mutex.
 	isInService, isDraining atomic.Bool
 	// isEligible means that the volume is in service, or accepts writes and awaits only its indexing.

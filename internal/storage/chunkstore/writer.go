@@ -49,9 +49,11 @@ type writer struct {
 	file          *deviceFile
 	end, fileSize int64
 	// writtenEnd is the end of the records and of the zeros that follow them.
-	writtenEnd    int64
-	meanBatchSize int64
-	lastBatchTime time.Time
+	writtenEnd int64
+	// preallocatedBytes is this writer's part of volume.preallocatedBytes.
+	preallocatedBytes int64
+	meanBatchSize     int64
+	lastBatchTime     time.Time
 	// entries becomes the footer.
 	entries []blockEntry
 	batch   []pendingBody
@@ -196,6 +198,7 @@ func (w *writer) prepareSegment(size int64) error {
 // allocate creates or extends the segment's file, so that it is longer than end.
 // The excess makes any truncation visible in the file size, even after a write.
 func (w *writer) allocate(end, sizeLimit int64) error {
+	defer w.recordPreallocation(end)
 	if end < w.fileSize {
 		return nil
 	}
@@ -236,6 +239,13 @@ func (w *writer) allocate(end, sizeLimit int64) error {
 	return nil
 }
 
+// recordPreallocation publishes how much of the segment's file follows end.
+func (w *writer) recordPreallocation(end int64) {
+	byteCount := max(w.fileSize-end, 0)
+	w.volume.preallocatedBytes.Add(byteCount - w.preallocatedBytes)
+	w.preallocatedBytes = byteCount
+}
+
 func (w *writer) createSegment() error {
 	v, name := w.volume, w.volume.makeSegmentName(segmentID(generateID()))
 	if err := v.requireDirectory(); err != nil {
@@ -261,6 +271,7 @@ func (w *writer) retireSegment() {
 	w.file.release()
 	w.volume.retireSegment(w.segment, w.entries)
 	w.segment, w.file, w.end, w.writtenEnd, w.fileSize, w.entries = nil, nil, 0, 0, 0, nil
+	w.recordPreallocation(0)
 }
 
 // writeRecords writes batch at startOffset without copying it, and appends its entries to entries.
