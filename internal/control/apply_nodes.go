@@ -25,7 +25,7 @@ func checkAdmission(m *cluster.Map, self *cluster.Node, hasJoined bool) *refusal
 	case record == nil:
 		return nil
 	case record.IsRemoved:
-		return newRefusal(ErrNodeRemoved, "start %q with an empty data directory to add it again", record.Name)
+		return newRefusal(ErrNodeRemoved, "to add %q again, rename the directory \"metadata\" in its --data-dir and keep the rest, which may include body disks", record.Name)
 	case record.State == cluster.NodeGone:
 		return newRefusal(ErrNodeReplaced, "node %s was succeeded by a later incarnation of %q", self.ID, record.Name)
 	case record.Name != self.Name || record.IsGatewayOnly != self.IsGatewayOnly:

@@ -43,6 +43,12 @@ type InitOptions struct {
 	AutoSplit string
 }
 
+// isAutoSplitApplied reports whether m has the setting that o asks for, if any.
+func (o InitOptions) isAutoSplitApplied(m *cluster.Map) bool {
+	nodeCount, _ := splitplan.ParseSetting(o.AutoSplit)
+	return o.AutoSplit == "" || nodeCount == m.Settings.AutoSplitNodeCount
+}
+
 // InitCluster waits until options.NodeCount storage nodes have offered themselves to the seeds, creates the cluster from
 // all that have, and returns its map once the control group serves. It returns ErrAlreadyInitialized if a seed
 // or its body disk belongs to a cluster, or if an interrupted or concurrent call with other parameters came first.
@@ -67,8 +73,9 @@ func (b *Bootstrap) InitCluster(ctx context.Context, options InitOptions) (*clus
 	if err != nil {
 		return nil, err
 	}
-	if shardCount != 0 && len(first.Shards) != shardCount || first.ChunkSize != chunkSize {
-		return nil, newRefusal(ErrAlreadyInitialized, "completed an earlier init with %d shards and chunk size %d", len(first.Shards), first.ChunkSize)
+	if shardCount != 0 && len(first.Shards) != shardCount || first.ChunkSize != chunkSize || !options.isAutoSplitApplied(first) {
+		return nil, newRefusal(ErrAlreadyInitialized, "completed an earlier init with %d shards, chunk size %d and auto-split %s",
+			len(first.Shards), first.ChunkSize, splitplan.FormatSetting(first.Settings.AutoSplitNodeCount))
 	}
 	err = retryUnlessRefused(ctx, func() (err error) {
 		first, err = b.client.SyncMembership(ctx)
@@ -142,6 +149,10 @@ func (i *initializer) createCluster(ctx context.Context) (*cluster.Map, error) {
 	}
 	if chosen == nil {
 		chosen = i.buildFirstMap(nodes)
+		if !i.options.isAutoSplitApplied(chosen) {
+			return nil, newRefusal(ErrInvalidArgument, "auto-split %s requires cluster version %d, and a node supports only version %d; upgrade it, or omit --auto-split",
+				i.options.AutoSplit, cluster.Version5, chosen.ClusterVersion)
+		}
 	}
 	request.Proposal = chosen
 	if _, err := i.requestVotes(ctx, acceptors, request); err != nil {

@@ -68,6 +68,18 @@ func TestChosenShardCountStaysUntilTheNodesHaveDoubled(t *testing.T) {
 	}
 }
 
+func TestAutoSplitIsRefusedBesideAnEarlierRelease(t *testing.T) {
+	runWithNodes(t, 2, 3, func(t *testing.T, c *testCluster) {
+		earlier := c.addNode(3)
+		earlier.config.MaxClusterVersion = cluster.Version4
+		c.start(earlier)
+		_, err := c.nodes[0].InitCluster(t.Context(), InitOptions{NodeCount: 3, AutoSplit: "on"})
+		require.ErrorIs(t, err, ErrInvalidArgument)
+		require.ErrorContains(t, err, "requires cluster version 5")
+		c.initialize(2)
+	})
+}
+
 func TestSingleNodeNeedsNoSeed(t *testing.T) {
 	runWithNodes(t, 1, 0, func(t *testing.T, c *testCluster) {
 		_, err := c.nodes[0].InitCluster(t.Context(), InitOptions{NodeCount: 1, ShardCount: -1})
@@ -102,7 +114,7 @@ func TestConcurrentInitsCreateOneCluster(t *testing.T) {
 func TestRepeatedInitAdoptsAnAcceptedMap(t *testing.T) {
 	runWithNodes(t, 3, 3, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)
-		interrupted := &initializer{localNode: c.nodes[0].localNode, options: InitOptions{NodeCount: 3, ShardCount: 4, ChunkSize: defaultChunkSize}}
+		interrupted := &initializer{localNode: c.nodes[0].localNode, options: InitOptions{NodeCount: 3, ShardCount: 4, ChunkSize: defaultChunkSize, AutoSplit: "off"}}
 		seeds, err := interrupted.inspectSeeds(t.Context())
 		require.NoError(t, err)
 		nodes, err := interrupted.collectNodes(seeds)
