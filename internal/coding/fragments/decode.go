@@ -316,7 +316,8 @@ func (c *Client) FetchFragment(ctx context.Context, d *Decoding) (*buffer.Buffer
 // requestDecode has the least loaded holder of a source decode a fragment, so that all nodes share the K reads, their memory
 // and the arithmetic, and this one receives only the result.
 func (c *Client) requestDecode(ctx context.Context, request *DecodeRequest) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*BackgroundTimeout)
+	// The timeout bounds only the retries. This node sees no progress of an admitted decode, whose reads have timeouts of their own.
+	retryCtx, cancel := context.WithTimeout(ctx, 2*BackgroundTimeout)
 	defer cancel()
 	m := c.maps.GetMap()
 	decoders := slices.DeleteFunc(slices.Concat(request.Sources...), func(node cluster.NodeID) bool {
@@ -326,7 +327,7 @@ func (c *Client) requestDecode(ctx context.Context, request *DecodeRequest) (*bu
 		return nil, fmt.Errorf("stripe %s of shard %s: %w", request.Stripe.ID, request.Shard, erasure.ErrTooFewFragments)
 	}
 	var bodies []*buffer.Buffer
-	err := RetryOverloaded(ctx, func() error {
+	err := RetryOverloaded(retryCtx, func() error {
 		rand.Shuffle(len(decoders), func(i, j int) { decoders[i], decoders[j] = decoders[j], decoders[i] })
 		sortByCost(&c.decoders, decoders, func(node cluster.NodeID) cluster.NodeID { return node })
 		return c.decoders.trackCall(decoders[0], func() (err error) {
