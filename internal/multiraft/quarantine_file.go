@@ -22,6 +22,7 @@ import (
 const (
 	quarantineDirectoryName = "quarantine"
 	quarantineFileSuffix    = ".sst"
+	groupFilePrefix         = "group-"
 	recordKey               = "\x00"
 	// sizeMarker precedes the file's size in its name. A table is read from its end, and a truncated one could end
 	// with a footer that a client has put into a row. A name of release 0.4.0 has no size.
@@ -58,6 +59,14 @@ type QuarantinedReplica struct {
 	Outline LogOutline `cbor:"70,keyasint,omitempty"`
 	// NodeName is that of Node, which may not have joined. It is not stored.
 	NodeName string `cbor:"71,keyasint,omitempty"`
+	// ReadError, which is not stored, is why the file's record cannot be read. Only FileName and Node are then set.
+	ReadError string `cbor:"140,keyasint,omitempty" since:"5"`
+}
+
+// MayBelongTo reports whether the name of the file allows that it has a replica of group.
+func (r *QuarantinedReplica) MayBelongTo(group string) bool {
+	suffix, hasGroup := strings.CutPrefix(strings.TrimPrefix(r.FileName, IntactFilePrefix), groupFilePrefix)
+	return !hasGroup || strings.HasPrefix(suffix, group+"-")
 }
 
 // getQuarantinePath returns a path beside the database, so that its files outlast a salvage.
@@ -118,7 +127,7 @@ func saveReplica(store *metastore.Store, record QuarantinedReplica) error {
 		// The replica was destroyed or never had state.
 		return nil
 	}
-	name := fmt.Sprintf("group-%s-%s", record.Group, GenerateQuarantineLabel())
+	name := fmt.Sprintf("%s%s-%s", groupFilePrefix, record.Group, GenerateQuarantineLabel())
 	if record.Cause == CauseReplaced && len(record.Unreadable) == 0 {
 		name = IntactFilePrefix + name
 	}
@@ -203,14 +212,20 @@ func (h *Host) ListQuarantineFiles() ([]string, error) {
 
 // ListQuarantinedReplicas describes the quarantine files of this incarnation of the node, of earlier ones that the map
 // names, and those of SaveFormerReplicas.
+// A file that cannot be read is an error before cluster.Version5, and from then on has a ReadError.
 func (h *Host) ListQuarantinedReplicas() (replicas []QuarantinedReplica, err error) {
 	names, err := h.ListQuarantineFiles()
 	clusterMap := h.config.Maps.GetMap()
 	for _, name := range names {
 		var record QuarantinedReplica
-		err = errors.Join(err, h.scanQuarantineFile(name, []byte(recordKey), metastore.GetPrefixEnd([]byte(recordKey)),
-			func(_, value []byte) error { return codec.Unmarshal(value, &record) }))
-		if record.Node == h.node || record.FormerCluster != nil || clusterMap != nil && clusterMap.Nodes[record.Node] != nil {
+		readErr := h.scanQuarantineFile(name, []byte(recordKey), metastore.GetPrefixEnd([]byte(recordKey)),
+			func(_, value []byte) error { return codec.Unmarshal(value, &record) })
+		switch {
+		case readErr != nil && clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version5:
+			replicas = append(replicas, QuarantinedReplica{FileName: name, Node: h.node, ReadError: readErr.Error()})
+		case readErr != nil:
+			err = errors.Join(err, readErr)
+		case record.Node == h.node || record.FormerCluster != nil || clusterMap != nil && clusterMap.Nodes[record.Node] != nil:
 			record.FileName, record.Node = name, h.node
 			replicas = append(replicas, record)
 		}

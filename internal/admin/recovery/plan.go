@@ -154,7 +154,11 @@ func (s *Service) planRecovery(ctx context.Context, o *health.Observation, reque
 	if err != nil {
 		return nil, err
 	}
-	recovery, err := o.PlanRecoveryOfHistory(historyNodes, quarantined)
+	readable := slices.DeleteFunc(slices.Clone(quarantined), func(replica multiraft.QuarantinedReplica) bool { return replica.ReadError != "" })
+	recovery, err := o.PlanRecoveryOfHistory(historyNodes, readable)
+	if err == nil {
+		err = checkUnreadableFiles(o.Map, recovery, quarantined)
+	}
 	return &proposal{observation: o, recovery: recovery}, err
 }
 

@@ -50,6 +50,19 @@ func newQuarantineListError(m *cluster.Map, node cluster.NodeID, cause error) er
 	return fmt.Errorf("list the quarantined replicas of %s (repeat the command, or pass --ignore-quarantined): %w", health.GetNodeName(m, node), cause)
 }
 
+// checkUnreadableFiles returns an error if a quarantine file that cannot be read may have the newest writes of a group of recovery.
+func checkUnreadableFiles(m *cluster.Map, recovery *health.Recovery, quarantined []multiraft.QuarantinedReplica) error {
+	for _, replica := range quarantined {
+		for _, row := range recovery.Groups {
+			if replica.ReadError != "" && replica.MayBelongTo(row.Group) {
+				return newBadRequest("quarantine/%s on %s may have the newest writes of group %s, and cannot be read (%s); make it readable, or move it out of that directory to give up only that file",
+					replica.FileName, health.GetSourceNodeName(m, &replica), row.Group, replica.ReadError)
+			}
+		}
+	}
+	return nil
+}
+
 // fetchReplicasOfSuccessors asks the new incarnations that cannot join before the control group is recovered, and
 // so cannot supply that group. It omits an address that does not answer.
 func (s *Service) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
