@@ -84,20 +84,24 @@ func (o *Observation) ListExcludedStorageNodes() []string {
 	return slices.SortedFunc(maps.Keys(names), CompareNodeNames)
 }
 
+// listSilentStorageNodes returns the sorted names of the storage nodes that did not answer and may return.
+func (o *Observation) listSilentStorageNodes() (names []string) {
+	for id := range o.Errors {
+		if node := o.Map.Nodes[id]; node != nil && !node.IsGatewayOnly && !o.IsGone(id) {
+			names = append(names, node.Name)
+		}
+	}
+	slices.SortFunc(names, CompareNodeNames)
+	return names
+}
+
 // describeLossAction returns the action for lost chunks.
 func (o *Observation) describeLossAction() string {
 	const listing = "`kavrel object damaged --lost` names the objects. "
 	if names := o.ListExcludedStorageNodes(); len(names) > 0 {
 		return listing + fmt.Sprintf("These excluded nodes may have them, so add them again with their body disks: %s.", summarizeNames(names))
 	}
-	var silentNames []string
-	for id := range o.Errors {
-		if node := o.Map.Nodes[id]; node != nil && !node.IsGatewayOnly && !o.IsGone(id) {
-			silentNames = append(silentNames, node.Name)
-		}
-	}
-	if len(silentNames) > 0 {
-		slices.SortFunc(silentNames, CompareNodeNames)
+	if silentNames := o.listSilentStorageNodes(); len(silentNames) > 0 {
 		return listing + fmt.Sprintf("These absent nodes may have them from an earlier replica, so start them before any `kavrel object write-off`: %s.", summarizeNames(silentNames))
 	}
 	return listing + "Bring back a disk that has them, or run `kavrel object write-off`."

@@ -232,6 +232,12 @@ func (g *Group) hasAbsentMember() bool {
 	})
 }
 
+// mayHaveAbsentCopies reports whether a silent node may have a chunk that no member supplies.
+// A former voter keeps its bodies while it is down, and the map does not name it.
+func (g *Group) mayHaveAbsentCopies() bool {
+	return g.hasAbsentMember() || len(g.observation.listSilentStorageNodes()) > 0
+}
+
 func (g *Group) isStoppedByMismatch() bool {
 	leader := g.GetReport(g.GetLeader())
 	return g.ID != cluster.ControlGroup && leader != nil && leader.HasMismatch
@@ -241,7 +247,7 @@ func (g *Group) getHealth(defect string) adminapi.Health {
 	switch unavailableCount := g.countUnavailableChunks(); {
 	case defect == "":
 		return adminapi.HealthHealed
-	case unavailableCount > 0 && !g.hasAbsentMember():
+	case unavailableCount > 0 && !g.mayHaveAbsentCopies():
 		return adminapi.HealthLost
 	case unavailableCount > 0 || g.countUnreadableChunks() > 0 || !g.GetNewestReport().IsCurrent || g.GetNewestReport().LacksRange || g.isStoppedByMismatch():
 		return adminapi.HealthUnavailable

@@ -144,7 +144,9 @@ func (o *Observation) addShardProblems(list *problemList, status *adminapi.Statu
 	addShards(withoutMajority, "no_quorum", "Reads and writes fail for lack of a majority in %s"+cause+".", noMajorityAction)
 	addShards(withGoneMajority, "no_quorum", "Reads and writes fail for lack of a majority in %s, which no absent node can restore.", goneMajorityAction)
 	addShards(leaderless, "no_leader", "Reads and writes wait for a leader in %s.", noLeaderAction)
-	addShards(onAbsentNodes, "chunks_unavailable", "Only absent nodes can have some chunks in %s.", "Start the absent nodes.", absentObjects...)
+	addShards(onAbsentNodes, "chunks_unavailable", "Only absent nodes can have some chunks in %s.",
+		fmt.Sprintf("A former voter can be among them, so start them before any `kavrel object write-off`: %s. Run `kavrel node remove` for one that cannot return.",
+			summarizeNames(o.listSilentStorageNodes())), absentObjects...)
 	addShards(atRisk, "shards_at_risk", "Fewer than a majority of the voters is complete in %s.",
 		"Stop no node. `kavrel object damaged` names the objects with one copy.")
 }

@@ -100,7 +100,7 @@ func addGroup(status *adminapi.Status, group *Group) {
 	if !isInitialized(newest) || !group.canRegainMajority() {
 		status.Repair.IsLossUnknown = true
 	}
-	if group.hasAbsentMember() {
+	if group.mayHaveAbsentCopies() {
 		status.Repair.UnreachableChunks += group.countUnavailableChunks()
 	} else {
 		status.Repair.LostChunks += group.countUnavailableChunks()
