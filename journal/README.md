@@ -533,6 +533,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Settings were misread silently](bug-settings-are-misread.md)
 - [`verify` failed while a leader moved](bug-verify-fails-during-a-move.md)
 - [`status` misstated space and repair](bug-status-misstates-space-and-repair.md)
+- [An upload that could not fit filled the disks for five minutes](bug-oversized-upload-fills-the-disks.md)
+- [`status` said LOST while a former voter with the bodies was down](bug-absent-former-voter-counts-as-loss.md)
+- [One unreadable quarantine file blocked every recovery](bug-unreadable-quarantine-file-blocks-recovery.md)
+- [`cluster init` ignored `--auto-split`, and a removed node advised deleting its bodies](bug-init-ignores-auto-split.md)
 - [SIGHUP ended a node for good](bug-sighup-ends-a-node.md)
 - [A timed fuzz run failed without an input](bug-timed-fuzz-run-fails.md)
 - [`verify` took a new learner for the former voter](bug-verify-reads-a-returned-replica.md)
