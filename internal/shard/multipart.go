@@ -129,7 +129,7 @@ func (t *transaction) putPart(operation *object.PutPart) *object.Result {
 	key := t.makePartKey(upload.ID, operation.Number)
 	var replaced partRow
 	if t.get(key, &replaced) {
-		if t.mayFollowAbandonment(replaced.ModifiedUnixMilli) {
+		if t.isPartOvertaken(&replaced.Part) {
 			return newFailure(object.ErrUploadOvertaken)
 		}
 		t.releaseAttempts(replaced.Attempt)

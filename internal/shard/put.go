@@ -65,7 +65,9 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 		row.Attributes.Tags = write.current.Attributes.Tags
 	}
 	t.storePutContent(operation, row)
-	return t.addVersion(write, row)
+	result := t.addVersion(write, row)
+	t.recordReplacedChange(write.current, row)
+	return result
 }
 
 // checkPutContent returns the size of the content of operation, or the reason to refuse it.

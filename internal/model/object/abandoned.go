@@ -12,6 +12,9 @@ const MaxProposalDelay = 9 * time.Second
 // An earlier proposal of it may have taken effect.
 var ErrRequestAbandoned = newRefusal("RequestAbandoned", "The client may have stopped waiting for the request.")
 
+// OvertakeMargin is missing from Command.UnwatchedMillis, so that a client's previous write does not refuse its next one.
+const OvertakeMargin = time.Second
+
 // ErrUploadOvertaken refuses an upload that would undo a write which its client may have sent after it gave up.
 var ErrUploadOvertaken = ErrServiceUnavailable.WithMessage("The key has changed while this upload waited behind a proxy, " +
 	"which can hide that its client has left. The upload had no effect.")

@@ -68,7 +68,7 @@ type Command struct {
 	// SourceVersionID, in a copy from a versioned bucket, is remembered with the result of Call.
 	SourceVersionID VersionID `cbor:"116,keyasint,omitempty" since:"5"`
 	// UnwatchedMillis, unless zero, is for how long the client of a Put or PutPart may have been gone unnoticed. The command
-	// gets ErrUploadOvertaken if its key or part has changed in that time.
+	// gets ErrUploadOvertaken if it would undo a write of its key or part from that time.
 	UnwatchedMillis int64 `cbor:"117,keyasint,omitempty" since:"5"`
 	// Origin is set only in a bucket with notifications.
 	Origin *Origin `cbor:"215,keyasint,omitzero" since:"5"`

@@ -25,7 +25,7 @@ const (
 	// minInheritedAge saves a fast request the system call that tests for the end of its stream.
 	minInheritedAge = time.Millisecond
 	// overtakeMargin keeps a client's previous write from refusing its next one. With object.MaxProposalDelay it makes the 10 s.
-	overtakeMargin = time.Second
+	overtakeMargin = object.OvertakeMargin
 	// proxyPassesCloseHeader is non-empty if the proxy closes the request's connection when the client closes its own.
 	proxyPassesCloseHeader = "X-Kavrel-Proxy-Passes-Close"
 )
@@ -34,6 +34,8 @@ const (
 type clientConnection struct {
 	// socket is the connection below TLS.
 	socket net.Conn
+	// acceptTime is the end of the wait in the listener's queue.
+	acceptTime time.Time
 	// startPausedDuration excludes the pauses of the node that the next request cannot have waited for.
 	startPausedDuration time.Duration
 	// pipelineDelay is the time, without pauses, for which the next request may have waited for earlier ones since the client left.
@@ -45,7 +47,8 @@ type clientConnectionKey struct{}
 
 func (s *Server) newConnectionContext(ctx context.Context, connection net.Conn) context.Context {
 	ctx = addConnectionToContext(ctx, connection)
-	client := &clientConnection{socket: ctx.Value(connectionKey{}).(net.Conn), startPausedDuration: s.pauses.getPausedDuration(time.Now())}
+	now := time.Now()
+	client := &clientConnection{socket: ctx.Value(connectionKey{}).(net.Conn), acceptTime: now, startPausedDuration: s.pauses.getPausedDuration(now)}
 	// The kernel establishes connections and receives their requests during a pause.
 	if queuedDuration := getQueuedDuration(client.socket); queuedDuration >= minPause {
 		client.startPausedDuration -= queuedDuration
@@ -100,6 +103,10 @@ func (a *requestAge) initialize(pauses *pauseMeter, client *clientConnection, no
 		a.current.startPausedDuration, a.current.longestGap = client.startPausedDuration, client.pipelineDelay
 	}
 	a.previous, a.receivedTime, a.startDelay = a.current, now, a.readPausedDuration-a.current.startPausedDuration
+	if client != nil && now.Sub(client.acceptTime) >= maxResumeDelay {
+		// The request would have started earlier if it had arrived during an earlier pause or in the listener's queue.
+		a.startDelay = min(a.startDelay, pauses.getRecentPausedDuration(now))
+	}
 }
 
 func (a *requestAge) startRead(now time.Time) {
@@ -137,7 +144,7 @@ func (a *requestAge) measureHeldDuration() time.Duration {
 }
 
 // estimateArrivalTime returns the time by time.Now at which the request has reached the node's socket. Only its signing
-// time tells how much of a pause on an idle connection it has waited for.
+// time tells how much of a recent pause on an idle connection it has waited for.
 func (r *request) estimateArrivalTime() time.Time {
 	age := &r.body.age
 	return age.receivedTime.Add(-min(age.startDelay, max(r.startTime.Sub(r.signedTime), 0)))
