@@ -198,6 +198,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A write whose client had left long ago undid newer ones](bug-abandoned-write-undoes-newer-ones.md)
 - [An upload whose close nginx had missed undid a newer write](bug-nginx-misses-a-close.md)
 - [A wait before its body postdated a PUT](bug-wait-before-the-body-postdates-a-put.md)
+- [An earlier pause backdated a PUT](bug-earlier-pause-backdates-a-put.md)
+- [Behind nginx, concurrent uploads of one key refused each other](bug-concurrent-uploads-refuse-each-other.md)
 - [A retry of the SDK for PHP was a new call](bug-php-retry-is-a-new-call.md)
 - [The retry of a successful CreateBucket got 409](bug-retried-bucket-creation-gets-409.md)
 - [Write-offs erased the results of calls](bug-write-offs-erase-call-results.md)

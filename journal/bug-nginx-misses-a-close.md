@@ -20,7 +20,7 @@ In the same run, the newer PUT then stayed. Without it, the upload still succeed
 | Answer with an internal redirect, and commit in that second request | The upload's state would have to outlive its request, on the same node. |
 | The shard's latest deletion, or 4,096 slots by hash | A bulk deletion of other keys would refuse every slow upload. |
 
-**Cost.** Each deleted or updated key has a row of about 35 bytes for four to five minutes. In four alternating runs of `BenchmarkApplyDelete` at version 5 on a busy machine, a key took 49 to 54 µs instead of 43 to 50. If two clients write one key through a saturated cluster, the slower upload can get 503, which an SDK retries.
+**Cost.** Each deleted or updated key has a row of about 35 bytes for four to five minutes. In four alternating runs of `BenchmarkApplyDelete` at version 5 on a busy machine, a key took 49 to 54 µs instead of 43 to 50. If two clients write one key through a saturated cluster, the slower upload can get 503. That [failed all retries of concurrent uploads](bug-concurrent-uploads-refuse-each-other.md), until the rule was narrowed.
 
 **What remains.** The upload can still take effect late if nobody has written its key. A deletion is forgotten with its epoch, so the node would have to hold the last 32 to 64 MiB back for over four minutes to undo one.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The gateway measured the upload from its first read of the body.
 
-**Fix.** It measures from the request's arrival. That includes a pause of the node or a wait in the listener's queue, but only as far back as the request's signing time.
+**Fix.** It measures from the request's arrival. That includes a pause of the node or a wait in the listener's queue, but only as far back as the request's signing time, and [only if it has just ended](bug-earlier-pause-backdates-a-put.md).
 
 | Option | Verdict |
 |---|---|
