@@ -79,6 +79,7 @@ type Gateway struct {
 	cache              *chunkCache
 	quotas             *quotaKeeper
 	hints              *lookupHints
+	listedKeySize      keySizeEstimate
 	hedges             hedgePolicy
 	lookups            *async.Coalescer[lookupKey, *object.QueryResult]
 }

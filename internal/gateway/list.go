@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -18,9 +19,24 @@ const (
 	maxBufferedEntryCount = 16 << 10
 	minPageSizeLimit      = 4
 	manyShardCount        = 1000
-	// listEntryBytes approximates the memory of a decoded entry.
+	// listEntryBytes approximates the memory of a decoded entry, without its key.
 	listEntryBytes = 256
 )
+
+// keySizeEstimate predicts the length of listed keys, since a listing reserves its memory before it has read them.
+// It rises at once, and falls by an eighth with each page of shorter keys. A concurrent update may be lost.
+type keySizeEstimate struct{ byteCount atomic.Int64 }
+
+func (e *keySizeEstimate) recordPage(entries []object.ListEntry) {
+	if len(entries) == 0 {
+		return
+	}
+	keyBytes := 0
+	for index := range entries {
+		keyBytes += len(entries[index].Key)
+	}
+	e.byteCount.Store(max(int64(keyBytes/len(entries)), e.byteCount.Load()*7/8))
+}
 
 // listCursor is the position of a listing in one shard.
 type listCursor struct {
@@ -115,6 +131,7 @@ func (g *Gateway) mergeShardPages(ctx context.Context, m *cluster.Map, bucket *c
 			return nil, err
 		}
 		l.mergeCursors()
+		g.listedKeySize.recordPage(l.entries)
 		if len(l.entries) > query.Limit {
 			return &object.QueryResult{Entries: l.entries[:query.Limit], IsTruncated: true}, nil
 		}
@@ -166,7 +183,7 @@ func (l *listing) refillCursors(ctx context.Context) error {
 		query := &object.Query{Bucket: l.bucket.ID, BucketRevision: l.bucket.Revision, Caller: l.caller, List: &page}
 		queries = append(queries, shardclient.ShardQuery{Target: cursor.target, Query: query})
 	}
-	if err := l.memory.Grow(ctx, bufferedCount*listEntryBytes); err != nil {
+	if err := l.memory.Grow(ctx, bufferedCount*(listEntryBytes+int(l.gateway.listedKeySize.byteCount.Load()))); err != nil {
 		return err
 	}
 	if err := l.gateway.shards.QueryShards(ctx, queries); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,5 +96,29 @@ func TestListingOfManyShards(t *testing.T) {
 		c.modify(func() { c.shards[3].leader = 0 })
 		_, err := c.listPage(object.ListQuery{Limit: 1})
 		require.ErrorIs(t, err, object.ErrServiceUnavailable)
+	})
+}
+
+func TestListingReservesMemoryForItsKeys(t *testing.T) {
+	runCluster(t, 2, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		const keyCount, keyBytes = 100, 1000
+		for index := range keyCount {
+			require.NoError(t, c.putObject(fmt.Sprintf("%0*d", keyBytes, index), nil))
+		}
+		require.NoError(t, c.putObject("short", nil))
+		c.setDelay(shardrpc.QueryMany.Name, 2*time.Millisecond, 1, 2, 3)
+		measureReservation := func(prefix string) int64 {
+			usedBytes := make(chan int64, 1)
+			time.AfterFunc(time.Millisecond, func() { usedBytes <- c.gateway.reads.Memory.GetUsedBytes() })
+			_, err := c.listPage(object.ListQuery{Prefix: prefix, Limit: keyCount})
+			require.NoError(t, err)
+			return <-usedBytes
+		}
+		initialBytes := measureReservation("0")
+		require.GreaterOrEqual(t, measureReservation("0"), initialBytes+keyCount*keyBytes)
+		for range 50 {
+			measureReservation("short")
+		}
+		require.InEpsilon(t, initialBytes, measureReservation("short"), 0.05)
 	})
 }
