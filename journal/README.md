@@ -573,6 +573,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Bucket settings left no space for access keys](bug-bucket-settings-lock-out-keys.md)
 - [The second site's memory exceeded `--memory`](bug-malloc-arenas-exceed-memory.md)
 - [Slow clients took memory outside every budget](bug-slow-clients-exceed-memory.md)
+- [The memory reservation of a listing ignored its keys](bug-listing-reservation-ignores-keys.md)
 - [One DeleteObjects stalled a shard after many versions were deleted](bug-deleted-versions-stall-a-shard.md)
 - [Concurrent DeleteObjects calls exceeded the memory limit](bug-parallel-deletions-exceed-memory.md)
 - [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)

@@ -19,7 +19,7 @@ The limit is now one per 128 KiB, and per 256 KiB with TLS. Peak MiB at the limi
 | DeleteObjects of 150 keys | 332 | 232 |
 | PUTs of 64 KiB | 328 | 232 |
 
-The unread listings are at the bound of 1.25 times the flag. A listing reserves 256 bytes per entry, whatever its keys' length, which is the next thing to fix.
+The unread listings are at the bound of 1.25 times the flag. A listing then reserved 256 bytes per entry, [whatever its keys' length](bug-listing-reservation-ignores-keys.md).
 Slow uploads over TLS peaked at 445 MiB with 3,900 connections, and at 193 with 1,000.
 
 Cost: with TLS, the default of 2 GiB allows 8,192 connections instead of 16,384.
