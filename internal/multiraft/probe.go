@@ -30,6 +30,8 @@ type probeRequest struct {
 	History *appliedHistory `cbor:"7,keyasint,omitempty"`
 	// AbsentNode, unless zero, is a voter whose record the sender would inherit.
 	AbsentNode cluster.NodeID `cbor:"190,keyasint,omitempty" since:"5"`
+	// Series is the sender's syncPosition.Series.
+	Series uint64 `cbor:"191,keyasint,omitempty" since:"5"`
 }
 
 // probeAnswer is a node's state in one group. Without a replica, its term, log and membership are zero.
@@ -63,16 +65,20 @@ type probeAnswer struct {
 	AbsentRecord uint64 `cbor:"191,keyasint,omitempty" since:"5"`
 	// RecordSource, unless zero, is the voter from which the replica has inherited its record of the sender.
 	RecordSource cluster.NodeID `cbor:"192,keyasint,omitempty" since:"5"`
+	// Series is the node's syncPosition.Series.
+	Series uint64 `cbor:"193,keyasint,omitempty" since:"5"`
 }
 
 func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout+h.queueDelays.getAllowance(node))
 	defer cancel()
+	request.Series = h.writer.marker.position.Series
 	answer, err := probeMethod.Call(ctx, h.config.Endpoint, node, &request)
-	if err == nil {
-		h.skips.answeredNodes.LoadOrStore(node, nil)
+	if err != nil {
+		return nil, err
 	}
-	return answer, err
+	h.skips.answeredNodes.LoadOrStore(node, nil)
+	return answer, h.bindLoadedTicket(node, answer.Series)
 }
 
 func (h *Host) probeAddress(ctx context.Context, address string, group cluster.GroupID) (*probeAnswer, error) {
@@ -99,6 +105,10 @@ func (h *Host) hasLeftGroup(group cluster.GroupID) bool {
 }
 
 func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *probeRequest) (*probeAnswer, error) {
+	if err := h.bindLoadedTicket(from, request.Series); err != nil {
+		return nil, err
+	}
+	series := h.writer.marker.position.Series
 	// The sender may be an outdated copy of a node that this one no longer hears from, and must not become its record.
 	if request.Lineage != 0 && !h.hasLeftGroup(request.Group) {
 		if err := h.saveHolder(ctx, from); err != nil {
@@ -108,7 +118,7 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 	group := h.GetGroup(request.Group)
 	if group == nil {
 		// A replica that is created later runs the check itself.
-		answer := &probeAnswer{IsFenced: request.FenceTerm != 0, IsRolledBack: h.hasLostReplicas, Placement: h.getPlacement(request.Group)}
+		answer := &probeAnswer{IsFenced: request.FenceTerm != 0, IsRolledBack: h.hasLostReplicas, Placement: h.getPlacement(request.Group), Series: series}
 		_, err := metastore.GetRow(h.config.Metadata, makeRowKey(request.Group, rowTombstone), &answer.RemovedGeneration)
 		return answer, err
 	}
@@ -134,6 +144,7 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 			IsRolledBack: group.getState() >= StateCopied, IsFenced: isFenced, IsStopping: h.isStopping.Load(),
 			RemovedGeneration: group.replica.Generation() - 1, Placement: h.getPlacement(request.Group), Applied: group.storage.applied,
 			History: history, IsCopy: group.hasCopiedLog(), AbsentRecord: group.getOwnRecord(request.AbsentNode), RecordSource: group.lineage.Load().Sources[from],
+			Series: series,
 		}
 	})
 	if err != nil || lineage == nil {

@@ -15,8 +15,10 @@ type ticketRedeemer struct {
 	startRows map[cluster.GroupID]lineageRow
 	// offeredTickets maps a cluster.NodeID to the offeredTicket that it sent at its latest stop.
 	offeredTickets sync.Map
-	cancel         context.CancelFunc
-	calls          sync.WaitGroup
+	// boundNodes has each cluster.NodeID for which bindLoadedTicket has succeeded.
+	boundNodes sync.Map
+	cancel     context.CancelFunc
+	calls      sync.WaitGroup
 
 	mutex sync.Mutex
 	// answers has a key for each ticket whose first call has ended. The value is zero until the witness answers.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,7 +25,8 @@ import (
 // so they outlast a restart of the witness, and restoring its disk cannot make one valid again.
 //
 // A witness that stops cleanly moves the tickets of its co-voters, the nodes that vote in one of its groups, to its disk.
-// To use such a ticket twice, both nodes must be rolled back, and so a majority of that group.
+// That disk may be restored, so its first probe of the co-voter binds a loaded ticket too, before the witness has healed.
+// To use such a ticket twice, both nodes must be rolled back at once, and so a majority of that group.
 
 const (
 	// With fewer than minWitnessCount witnesses, a majority of them would include both other voters.
@@ -32,6 +34,8 @@ const (
 	maxWitnessCount = 7
 	// offerLifetime is how long a node that has stopped counts as part of a shutdown. Afterwards it may stay absent, and is no witness.
 	offerLifetime = 2 * time.Minute
+	// unknownRedeemer is the Redeemer of a ticket that was unredeemed on the disk. Another start from that disk may have seen its redemption.
+	unknownRedeemer = math.MaxUint64
 )
 
 var (
@@ -80,6 +84,10 @@ func (h *Host) registerTicketHandlers() {
 
 func (h *Host) handleIssueTicket(_ context.Context, from cluster.NodeID, offered *issuedTicket) (*issuedTicket, error) {
 	h.redeemer.offeredTickets.Store(from, offeredTicket{offered, time.Now()})
+	// The sender's next probe would bind a loaded ticket to the start that is ending.
+	if err := h.bindLoadedTicket(from, 0); err != nil {
+		return nil, err
+	}
 	return h.issueTicket(from)
 }
 
@@ -87,7 +95,7 @@ func (h *Host) handleIssueTicket(_ context.Context, from cluster.NodeID, offered
 // It returns an unredeemed one again, because a token of node may name it.
 func (h *Host) issueTicket(node cluster.NodeID) (*issuedTicket, error) {
 	stored, err := h.updateTicket(node, func(issued redemption) redemption {
-		if issued.Ticket == 0 || issued.Redeemer != 0 {
+		if issued.Ticket == 0 || issued.Redeemer != 0 && issued.Redeemer != unknownRedeemer {
 			return redemption{Ticket: drawLineageID()}
 		}
 		return issued
@@ -98,6 +106,9 @@ func (h *Host) issueTicket(node cluster.NodeID) (*issuedTicket, error) {
 func (h *Host) handleRedeemTicket(_ context.Context, from cluster.NodeID, request *redemption) (*redemptionAnswer, error) {
 	// The sender runs again, so its next absence may be a failure.
 	h.redeemer.offeredTickets.Delete(from)
+	if err := h.bindLoadedTicket(from, request.Redeemer); err != nil {
+		return nil, err
+	}
 	stored, err := h.updateTicket(from, func(issued redemption) redemption {
 		if issued.Ticket == request.Ticket && issued.Redeemer == 0 {
 			return *request
@@ -105,6 +116,36 @@ func (h *Host) handleRedeemTicket(_ context.Context, from cluster.NodeID, reques
 		return issued
 	})
 	return &redemptionAnswer{IsAccepted: stored == *request, IsSaved: h.writer.marker.loadedTickets[from].Ticket == request.Ticket}, err
+}
+
+// bindLoadedTicket binds a ticket with unknownRedeemer to series, with which node runs.
+// It deletes that ticket if series is zero, or if node is no longer a co-voter.
+func (h *Host) bindLoadedTicket(node cluster.NodeID, series uint64) error {
+	if _, isBound := h.redeemer.boundNodes.Load(node); isBound {
+		return nil
+	}
+	_, err := h.updateTicket(node, func(issued redemption) redemption {
+		switch {
+		case issued.Redeemer != unknownRedeemer:
+			return issued
+		case series == 0 || !h.hasRecordedCoVoter(node):
+			return redemption{}
+		}
+		return redemption{Ticket: issued.Ticket, Redeemer: series}
+	})
+	if err == nil {
+		h.redeemer.boundNodes.Store(node, nil)
+	}
+	return err
+}
+
+// hasRecordedCoVoter reports whether a replica votes with node and has its own record of it. Otherwise the two
+// have been moved apart since the ticket was saved, and this node may have healed without a probe of node.
+func (h *Host) hasRecordedCoVoter(node cluster.NodeID) bool {
+	return slices.ContainsFunc(h.ListGroups(), func(group *Group) bool {
+		membership, lineage := group.status.Load().Membership, group.lineage.Load()
+		return membership.IsVoter(group.replica) && membership.IsVoter(membership.FindMember(node)) && lineage.Records[node] != 0 && lineage.Sources[node] == 0
+	})
 }
 
 // updateTicket calls updateTicketFile, unless Close has begun and may have saved the ticket.
@@ -162,6 +203,9 @@ func loadTickets(config Config, witness cluster.NodeID, batch *pebble.Batch, isT
 		_, err = metastore.GetRow(config.Metadata, makeSavedTicketsKey(), &saved)
 	}
 	for node, ticket := range saved {
+		if ticket.Ticket != 0 && ticket.Redeemer == 0 {
+			ticket.Redeemer = unknownRedeemer
+		}
 		_, updateErr := updateTicketFile(config, witness, node, func(redemption) redemption { return ticket })
 		err = errors.Join(err, updateErr)
 	}

@@ -1,10 +1,12 @@
 package multiraft
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -61,6 +63,8 @@ func TestSavedTicketIsRedeemedOnce(t *testing.T) {
 			return *answer
 		}
 		witness := c.nodes[0]
+		time.Sleep(time.Second)
+		c.crashNode(1)
 		require.NoError(t, c.stopNode(0))
 		image := c.captureImage(0)
 
@@ -80,6 +84,65 @@ func TestSavedTicketIsRedeemedOnce(t *testing.T) {
 		c.startNode(0)
 		require.False(t, redeemTicket(coVoter, 6).IsAccepted, "after a restore that the marker shows")
 	})
+}
+
+// Node 0 has loaded a ticket of node 1 from a disk that may be restored.
+func TestLoadedTicketAdmitsOnlyTheFirstStartThatTheWitnessHears(t *testing.T) {
+	const laterSeries = 5
+	reboot := func(c *testCluster) {
+		require.NoError(c.t, c.stopNode(0))
+		c.nodes[0].runtime = vfs.NewMem()
+		c.startNode(0)
+	}
+	restart := func(c *testCluster) { c.crashNode(0); c.startNode(0) }
+	exchangeProbes := func(c *testCluster) { c.startNode(1); time.Sleep(5 * time.Second); c.crashNode(1) }
+	sendProbe := func(c *testCluster) {
+		c.RestartNode(c.t, 1)
+		probeMethod.Handle(c.Endpoints[1], func(context.Context, cluster.NodeID, *probeRequest) (*probeAnswer, error) {
+			return &probeAnswer{Series: laterSeries + 1}, nil
+		})
+		time.Sleep(5 * time.Second)
+	}
+	receiveProbe := func(c *testCluster) {
+		_, err := c.nodes[0].host.handleProbe(c.t.Context(), c.Endpoints[1].Node(), &probeRequest{Group: testGroup, Series: laterSeries + 1})
+		require.NoError(c.t, err)
+	}
+	removeCoVoter := func(c *testCluster) {
+		require.NoError(c.t, c.changeMembership(func(next *cluster.Membership) {
+			next.OutgoingVoters, next.Voters = next.Voters, []cluster.ReplicaID{c.getGroup(0).replica, c.getGroup(2).replica}
+		}))
+		require.NoError(c.t, c.changeMembership(func(next *cluster.Membership) { next.OutgoingVoters = nil }))
+		time.Sleep(time.Second)
+	}
+	for name, test := range map[string]struct {
+		steps      []func(*testCluster)
+		isAccepted bool
+	}{
+		"no probe":                   {[]func(*testCluster){restart, reboot}, true},
+		"sent probe":                 {[]func(*testCluster){sendProbe}, false},
+		"received probe":             {[]func(*testCluster){receiveProbe}, false},
+		"probes after a restart":     {[]func(*testCluster){restart, exchangeProbes}, false},
+		"probes after a second save": {[]func(*testCluster){reboot, exchangeProbes}, false},
+		"second save after probes":   {[]func(*testCluster){exchangeProbes, reboot}, false},
+		"former co-voter":            {[]func(*testCluster){removeCoVoter}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, 3, 3)
+				time.Sleep(time.Second)
+				c.crashNode(1)
+				issued, err := c.nodes[0].host.issueTicket(c.Endpoints[1].Node())
+				require.NoError(t, err)
+				reboot(c)
+				for _, step := range test.steps {
+					step(c)
+				}
+				answer, err := c.nodes[0].host.handleRedeemTicket(t.Context(), c.Endpoints[1].Node(), &redemption{issued.Ticket, laterSeries})
+				require.NoError(t, err)
+				require.Equal(t, test.isAccepted, answer.IsAccepted)
+			})
+		})
+	}
 }
 
 func TestTwoStartsShareAWitness(t *testing.T) {

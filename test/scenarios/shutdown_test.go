@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -127,6 +129,41 @@ func TestCopiesOfAShutdownStartOnlyOnce(t *testing.T) {
 			f.requireStatus(http.StatusServiceUnavailable, c, http.MethodPut, key, f.objects[key])
 		})
 	}
+}
+
+// The witnesses of a1 are b1, b2 and a node of zone c. b2 shares no group with b1, and so heals without it before a1 is restored.
+func TestRestoredWitnessRevivesNoTicketAfterItHasHealed(t *testing.T) {
+	setZone := func(m *machine, config *node.Config) { config.Zone = fmt.Sprint("zone", m.Index%3) }
+	runScenario(t, simcluster.Config{NodeCount: 6, ShardCount: 24, ConfigureNode: setZone}, func(t *testing.T, f *fixture) {
+		machines := slices.Clone(f.ListMachines())
+		a1, b1, c1, a2, b2, c2 := machines[0], machines[1], machines[2], machines[3], machines[4], machines[5]
+		f.requireHealed()
+		stopInTurn(c1, c2, a2, a1, b2, b1)
+		rebootMachines(machines...)
+		images := map[*machine]simcluster.Disks{a1: a1.CaptureImage(), b2: b2.CaptureImage()}
+		restoreMachine := func(m *machine) {
+			m.Kill()
+			m.RestoreImage(images[m])
+			rebootMachines(m)
+		}
+		f.startMachines(a1, a2, b2, c1, c2)
+		time.Sleep(5 * time.Second)
+		f.putObjects(c2, 48)
+		restoreMachine(b2)
+		f.startMachines(b2)
+		time.Sleep(15 * time.Second)
+		f.requireObjects(b2)
+		restoreMachine(a1)
+		c1.Kill()
+		f.startMachines(a1, b1)
+		time.Sleep(8 * time.Second)
+		for key := range f.objects {
+			require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, send(c2, http.MethodGet, key, nil).Status, key)
+		}
+		f.startMachines(c1)
+		f.requireHealed()
+		f.requireObjects(a1)
+	})
 }
 
 // The witnesses refuse the copy, because the original has started and committed with b.

@@ -39,6 +39,8 @@ type faults struct {
 	hasUnconfirmedStops bool
 	// areWitnessesReachable makes each start redeem all its tickets at once.
 	areWitnessesReachable bool
+	// hasRestoredWitness lets the fourth node, which votes with voter 0 in another group, be restored and heal in turn with it.
+	hasRestoredWitness bool
 	// The remaining fields apply to restoredVoters. A live copy is a snapshot of a running voter's disk.
 	hasLiveCopies, hasSecondRuntimeDirectory, hasUnmarkedSyncs, hasDelayedRequests bool
 }
@@ -93,7 +95,7 @@ func (e *explorer) addProcessActions(index uint8) {
 	}
 	e.addAction(fmt.Sprintf("%d is copied", index), func() bool { return e.remainingStops > 0 && (e.hasLiveCopies || isStopped()) }, func() { v.image = v.disk })
 	e.addAction(fmt.Sprintf("%d swaps its disk and its copy", index), func() bool {
-		return !e.isRestoredTogether && isStopped() && v.image != disk{} && (e.isRestored[index] || countTrue(e.isRestored) == 0)
+		return !e.isRestoredTogether && !e.isWitnessRestored && isStopped() && v.image != disk{} && (e.isRestored[index] || countTrue(e.isRestored) == 0)
 	}, func() {
 		v.disk, v.image, e.isRestored[index] = v.image, v.disk, true
 		e.finishRestore(v)
@@ -126,6 +128,18 @@ func (e *explorer) addWitnessActions(index uint8) {
 	}
 }
 
+func (e *explorer) addWitnessRestoreActions() {
+	v := &e.voters[0]
+	for _, source := range []struct {
+		name   string
+		ticket *uint8
+	}{{"disk", &v.disk.token.ticket}, {"copy", &v.image.token.ticket}} {
+		e.addAction("3 is restored with the ticket of the "+source.name+" of 0",
+			func() bool { return *source.ticket != 0 && !e.isRestored[0] }, func() { e.restoreWitness(*source.ticket) })
+	}
+	e.addAction("3 probes 0 and heals", func() bool { return e.isWitnessRestored && v.isRunning }, e.healWitness)
+}
+
 func (e *explorer) finishRestore(voters ...*voter) {
 	for _, v := range voters {
 		v.disk.isUndetectedCopy = v.disk.isUndetectedCopy || e.hasFileCopies
@@ -146,6 +160,9 @@ func newExplorer(bounds faults, removedRule rule) *explorer {
 	}
 	for _, index := range bounds.witnessedVoters {
 		e.addWitnessActions(index)
+	}
+	if bounds.hasRestoredWitness {
+		e.addWitnessRestoreActions()
 	}
 	e.addAction("the delayed probe arrives", func() bool { return e.delayedRequest.lineage != 0 }, e.deliverDelayedRequest)
 	first, second := &e.voters[0], &e.voters[1]
@@ -360,6 +377,9 @@ var (
 		stopCount: 3, stoppedVoters: twoVoters, restoredVoters: twoVoters, witnessedVoters: twoVoters, isRestoredTogether: true,
 		hasLateStops: true, isShutdown: true, areWitnessesReachable: true,
 	}
+	restoredWitness = faults{
+		stopCount: 2, stoppedVoters: twoVoters, restoredVoters: firstVoter, witnessedVoters: twoVoters, hasLateStops: true, isShutdown: true, hasRestoredWitness: true,
+	}
 	secondStops = faults{
 		stopCount: 3, stoppedVoters: firstVoter, restoredVoters: firstVoter, witnessedVoters: firstVoter, hasLateStops: true, hasUnconfirmedStops: true, hasLiveCopies: true,
 	}
@@ -373,6 +393,7 @@ func TestEveryReachableStateIsSafeAndLive(t *testing.T) {
 		"file copies": fileCopies, "pair from files": pairFromFiles, "moved voters": movedVoters,
 		"witnessed stops": witnessedStops, "witnessed unmarked syncs": witnessedSyncs, "witnessed pair": witnessedPair,
 		"shutdown and pair": shutdownPair, "shutdown": shutdown, "shutdown and restores": shutdownAndRestores, "second stops": secondStops,
+		"restored witness": restoredWitness,
 	} {
 		t.Run(name, func(t *testing.T) {
 			bounds.stopCount += uint8(*extraStopCount)
@@ -415,6 +436,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		ruleCountSuccessor:    {shutdown, violationShutdownWaits},
 		ruleRenewTickets:      {secondStops, violationSecondStopWaits},
 		ruleRenewOnlyRedeemed: {secondStops, violationLostWrite},
+		ruleBindLoadedTicket:  {restoredWitness, violationLostWrite},
 	} {
 		t.Run(string(removedRule), func(t *testing.T) {
 			stateCount, violation, trace := exploreStates(expected.bounds, removedRule)

@@ -40,6 +40,7 @@ const (
 	ruleCountSuccessor    rule = "after a shutdown a holder counts through its own tickets"
 	ruleRenewTickets      rule = "an unconfirmed voter renews the tickets that it has redeemed"
 	ruleRenewOnlyRedeemed rule = "an unconfirmed voter renews no other tickets"
+	ruleBindLoadedTicket  rule = "a probe binds a loaded ticket"
 )
 
 // position is a sync position. The zero value is an absent marker.
@@ -112,6 +113,10 @@ type state struct {
 	// tickets are in the runtime directory of each witness, which is the first index. They are never lost, which has the
 	// effect of never redeeming them. redeemers has the series that redeemed each one, or zero.
 	tickets, redeemers [nodeCount][voterCount]uint8
+	// isLoaded means that the unredeemed ticket comes from the witness's disk.
+	isLoaded [nodeCount][voterCount]bool
+	// isWitnessRestored is true from a restore of the fourth node until it has healed.
+	isWitnessRestored bool
 	// remainingStops bounds the exploration.
 	remainingStops uint8
 	// isRestored is true for a voter from its restore until the group has healed.
@@ -158,6 +163,7 @@ func (m *model) startVoter(index uint8, isMarked bool) {
 	}
 	if d.hasSavedTickets && (isMatched || marked == position{}) && !d.isUndetectedCopy {
 		m.tickets[index], m.redeemers[index] = d.savedTickets, d.savedRedeemers
+		m.isLoaded[index] = [voterCount]bool{true, true, true}
 	}
 	d.savedTickets, d.savedRedeemers, d.hasSavedTickets = [voterCount]uint8{}, [voterCount]uint8{}, false
 	if !isMatched {
@@ -220,6 +226,8 @@ func (m *model) deliverDelayedRequest() {
 // probeVoter corresponds to probeWithLineage and survey.record.
 func (m *model) probeVoter(from, to uint8) {
 	sender, receiver := &m.voters[from], &m.voters[to]
+	m.bindLoadedTicket(from, to)
+	m.bindLoadedTicket(to, from)
 	if sender.disk.isCopied {
 		isCopy := receiver.disk.isCopied || receiver.disk.hasCopiedLog && m.hasRule(ruleCopyUntilAppend)
 		sender.isAnswered[to], sender.hasSeenOriginal = true, sender.hasSeenOriginal || !isCopy
@@ -323,7 +331,7 @@ func (m *model) issueTickets(index uint8) uint8 {
 	ticket := m.drawID()
 	for witness := range uint8(nodeCount) {
 		if witness != index {
-			m.tickets[witness][index], m.redeemers[witness][index] = ticket, 0
+			m.tickets[witness][index], m.redeemers[witness][index], m.isLoaded[witness][index] = ticket, 0, false
 		}
 	}
 	for witness := range m.voters {
@@ -363,6 +371,24 @@ func (m *model) redeemTicket(index, witness uint8) {
 	if v.isRedeemed[witness] = true; m.hasRule(ruleSingleRedemption) {
 		*redeemer = v.disk.position.series
 	}
+}
+
+// bindLoadedTicket corresponds to Host.bindLoadedTicket.
+func (m *model) bindLoadedTicket(index, witness uint8) {
+	if redeemer := &m.redeemers[witness][index]; m.isLoaded[witness][index] && *redeemer == 0 && m.hasRule(ruleBindLoadedTicket) {
+		*redeemer = m.voters[index].disk.position.series
+	}
+}
+
+// restoreWitness starts the fourth node from any disk on which it has saved ticket for voter 0, with or without a token of its own.
+func (m *model) restoreWitness(ticket uint8) {
+	m.tickets[voterCount][0], m.redeemers[voterCount][0], m.isLoaded[voterCount][0], m.isWitnessRestored = ticket, 0, true, true
+}
+
+// healWitness needs only voter 0, because the group that it shares with the fourth node has neither other voter.
+func (m *model) healWitness() {
+	m.bindLoadedTicket(0, voterCount)
+	m.isWitnessRestored = false
 }
 
 func (m *model) hasRedeemedEnough(v *voter) bool {

@@ -42,6 +42,9 @@ func normalizeState(s *state) {
 			series = append(series, held.redeemer)
 		}
 		normalizeTickets(v, stored)
+		for witness := range s.isLoaded {
+			s.isLoaded[witness][index] = s.isLoaded[witness][index] && s.tickets[witness][index] != 0 && s.redeemers[witness][index] == 0
+		}
 		renameIDs(series...)
 		compressCounts(&v.disk.position.count, &v.image.position.count, &v.markers[0].count, &v.markers[1].count)
 	}
