@@ -175,6 +175,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [An old copy of a data directory evicted the running node](bug-old-copy-evicts-running-node.md)
 - [A replaced peer that started with an old copy evicted the moved node](bug-replaced-peer-evicts-moved-node.md)
 - [After a planned shutdown, a running majority waited for one absent node](bug-shutdown-waits-for-absent-node.md)
+- [A restored witness revived a used ticket](bug-restored-witness-revives-a-ticket.md)
 - [An election delayed the cluster map by 50 ms](bug-election-delays-the-map.md)
 - [A restarted follower joined its quorums up to 500 ms late](bug-restarted-follower-waits-for-a-heartbeat.md)
 - [A copy of a gateway ran beside its original](bug-copied-gateway-runs-twice.md)

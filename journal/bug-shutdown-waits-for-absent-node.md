@@ -40,6 +40,8 @@ So the rule had to be safe for every restore of a minority of each group, and to
 - **A start redeems every ticket, also after its checks have ended.** Two voters that are restored together are then refused, unless the witnesses that were restored or missed their start are a majority.
 - **A voter counts through its tickets only if most of its witnesses have stopped too.** While they keep running, the earlier rule holds.
 
+This argument [missed a witness that is restored and heals first](bug-restored-witness-revives-a-ticket.md).
+
 The residue is a cost: a pair that is restored in place to a clean stop, beside an absent voter, always waited before.
 
 ## The model

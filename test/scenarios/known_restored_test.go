@@ -35,6 +35,33 @@ func TestKnownIssueMajorityFromVolumeSnapshotsServesWithoutLaterWrites(t *testin
 	knownissues.ExpectFailure(t, violation)
 }
 
+// The fourth node misses the first start, and each restored node brings back the other's ticket.
+func TestKnownIssuePairRestoredToAShutdownServesWithoutLaterWrites(t *testing.T) {
+	var violation error
+	runScenario(t, simcluster.Config{NodeCount: 4, ShardCount: 16}, func(_ *testing.T, f *fixture) {
+		clusterMap := f.GetMap()
+		voters := f.listVoters(clusterMap.LocatePosition(clusterMap.Buckets[bucketName].ComputePosition("later")))
+		first, second, absent := voters[0], voters[1], voters[2]
+		f.requireHealed()
+		stopTogether(f.ListMachines()...)
+		rebootMachines(f.ListMachines()...)
+		images := map[*machine]simcluster.Disks{first: first.CaptureImage(), second: second.CaptureImage()}
+		f.startMachines(voters...)
+		time.Sleep(5 * time.Second)
+		f.putObject(first, "later", objectSize)
+		rebootMachines(voters...)
+		for m, image := range images {
+			m.RestoreImage(image)
+		}
+		f.startMachines(excludeMachines(f.ListMachines(), absent)...)
+		time.Sleep(5 * time.Second)
+		if status := send(first, http.MethodGet, "later", nil).Status; status == http.StatusNotFound {
+			violation = fmt.Errorf("the read of an acknowledged object has status %d, expected 200 or 503", status)
+		}
+	})
+	knownissues.ExpectFailure(t, violation)
+}
+
 // The machines are the original until its later write, and then the clone. One of them keeps the original's body disk.
 func TestKnownIssueCloneDeletesTheBodiesOnADiskOfItsOriginal(t *testing.T) {
 	var violation error
