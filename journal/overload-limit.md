@@ -70,3 +70,8 @@ Beyond 512 requests, one is now refused before its body is read if that queue is
 **A wrong guess.** `MADV_COLLAPSE` of new buffers took 9% in the first seconds, which looked like churn at the memory limit. Six seconds later it was 2%: the heap had been growing.
 
 [Elections](bug-saturation-causes-elections.md#the-allowance-for-queues) have their own entry.
+
+## At full size
+
+**Questions that one machine cannot answer.** With 90 gateways, each has its own window, and a replica serves all of them. Do they together still refuse promptly at 2.5 times the peak, without elections and lost third copies?
+Does a paused node catch up at 15,000 references a second, and does a wipe heal under load on 990 nodes with 7,920 shards?
