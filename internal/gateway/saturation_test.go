@@ -152,10 +152,13 @@ func TestOverloadByLargeUploadsIsRefusedAtOnce(t *testing.T) {
 	for _, chunkCount := range []int{1, 2} {
 		runLargeChunkCluster(t, func(t *testing.T, c *fakeCluster) {
 			const seconds = 12
-			load := &openLoad{cluster: c, body: make([]byte, chunkCount*queuedChunkSize)}
+			body := make([]byte, chunkCount*queuedChunkSize)
+			onset, load := &openLoad{cluster: c, body: body}, &openLoad{cluster: c, body: body}
+			defer onset.writers.Wait()
+			onset.offerWrites(t, 5*largeChunkRate/2/chunkCount, time.Duration(chunkCount)*seconds*time.Second)
 			load.offerWrites(t, 5*largeChunkRate/2/chunkCount, seconds*time.Second)
 			drainDuration := measureTime(load.writers.Wait)
-			require.GreaterOrEqual(t, load.committedCount.Load(), int64(seconds*largeChunkRate/chunkCount))
+			require.GreaterOrEqual(t, load.committedCount.Load(), int64(seconds*largeChunkRate/chunkCount*9/10))
 			require.Positive(t, load.refusedCount.Load())
 			slices.Sort(load.durations)
 			require.Zero(t, load.durations[load.refusedCount.Load()-1], "duration of the slowest refusal")
@@ -170,7 +173,7 @@ func TestQueueOfLargeUploadsRefusesNoSmallWrite(t *testing.T) {
 	runLargeChunkCluster(t, func(t *testing.T, c *fakeCluster) {
 		load := &openLoad{cluster: c, body: make([]byte, queuedChunkSize)}
 		defer load.writers.Wait()
-		load.offerWrites(t, 5*largeChunkRate, 3*time.Second)
+		load.offerWrites(t, 5*largeChunkRate, 4*time.Second)
 		// No store ends at this instant.
 		time.Sleep(time.Millisecond)
 		for refusedCount := load.refusedCount.Load(); load.refusedCount.Load() == refusedCount; synctest.Wait() {
@@ -181,15 +184,31 @@ func TestQueueOfLargeUploadsRefusesNoSmallWrite(t *testing.T) {
 	})
 }
 
-// The clients queue for 6 s, which an open loop may not.
+// The clients queue for 6 to 12 s, which an open loop may not.
 func TestClosedLoopOfLargeUploadsIsNotRefused(t *testing.T) {
-	runLargeChunkCluster(t, func(t *testing.T, c *fakeCluster) {
-		body := make([]byte, queuedChunkSize)
-		require.NoError(t, errors.Join(runStaggered(7*largeChunkRate, func(index int) error {
-			time.Sleep(time.Duration(index) * 10 * time.Millisecond)
-			return errors.Join(c.putObject("first", body), c.putObject("second", body))
-		})...))
-	})
+	for name, test := range map[string]struct {
+		clientCount, chunkRate int
+		startInterval          time.Duration
+	}{
+		"many clients at once":          {100, largeChunkRate, 10 * time.Millisecond},
+		"few clients in turn":           {70, largeChunkRate, 40 * time.Millisecond},
+		"few clients of a slow cluster": {48, 3, 10 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runLargeChunkCluster(t, func(t *testing.T, c *fakeCluster) {
+				c.modify(func() {
+					for _, node := range c.nodes {
+						node.storeTime = time.Second / time.Duration(test.chunkRate)
+					}
+				})
+				body := make([]byte, queuedChunkSize)
+				require.NoError(t, errors.Join(runStaggered(test.clientCount, func(index int) error {
+					time.Sleep(time.Duration(index) * test.startInterval)
+					return errors.Join(c.putObject("first", body), c.putObject("second", body), c.putObject("third", body))
+				})...))
+			})
+		})
+	}
 }
 
 // These clients get memory in turn, and lose it after a rateInterval. Their queue is long, but the cluster is idle.

@@ -79,11 +79,16 @@ func (b *Budget) IsQueueMeasured() bool {
 	return b.largeQueue.estimateWait() > 0
 }
 
-// copyQueues returns the present state of both queues.
-func (b *Budget) copyQueues() (small, large queueMeter) {
+func (b *Budget) estimateWaits() (smallWait, largeWait time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.smallQueue, b.largeQueue
+	return b.smallQueue.estimateWait(), b.largeQueue.estimateWait()
+}
+
+func (b *Budget) checkLargeOverload(otherWait time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.largeQueue.checkOverload(otherWait)
 }
 
 func (b *Budget) getQueue(size int64) *queueMeter {

@@ -41,19 +41,19 @@ func NewLimiter(memoryBytes int64, getExemptCount func() int64, rejections prome
 // AdmitRequest returns an object.ErrSlowDown, or nil and then requires a call of FinishRequest.
 func (l *Limiter) AdmitRequest() error {
 	return l.admit(func(isSaturated bool) bool {
-		small, large := l.Memory.copyQueues()
-		return isSaturated && max(small.estimateWait(), large.estimateWait()) > maxExpectedWait
+		smallWait, largeWait := l.Memory.estimateWaits()
+		return isSaturated && max(smallWait, largeWait) > maxExpectedWait
 	})
 }
 
 // AdmitWrite is AdmitRequest for a write that needs memory in units of size bytes, and will then wait in window.
-// A few large writes are enough to overload a cluster, so they are refused whatever the number of requests.
+// A few large writes are enough to overload a cluster, so their refusal does not wait for saturationRequestCount.
 func (l *Limiter) AdmitWrite(size int64, window *WriteWindow) error {
 	return l.admit(func(isSaturated bool) bool {
-		small, large := l.Memory.copyQueues()
+		smallWait, _ := l.Memory.estimateWaits()
 		windowWait := window.estimateWait()
-		return size > MaxSmallBytes && large.isOverloaded(windowWait) ||
-			(isSaturated || windowWait > 0) && small.estimateWait()+windowWait > maxExpectedWait
+		return size > MaxSmallBytes && l.Memory.checkLargeOverload(windowWait) ||
+			(isSaturated || windowWait > 0) && smallWait+windowWait > maxExpectedWait
 	})
 }
 

@@ -6,34 +6,32 @@ const (
 	// A round lasts until it has both minRoundGrantCount grants and minRoundDuration.
 	minRoundGrantCount = 8
 	minRoundDuration   = 500 * time.Millisecond
-	// burstDuration is the age of a queue until which its waiters count as one burst.
-	burstDuration = time.Second
-	// maxBurstWait bounds the expected wait behind a burst.
-	maxBurstWait = maxWait * 4 / 5
+	// minOverloadLength exceeds the concurrency of one client.
+	minOverloadLength = 64
+	// minGrowthDuration exceeds the time in which a client starts its threads.
+	minGrowthDuration = 3 * time.Second
 )
 
 // queueMeter estimates the wait in a queue from the rate at which it is served. It starts again with each first waiter.
 type queueMeter struct {
-	length    int
-	startTime time.Time
-	// burstLength is the greatest length within burstDuration of startTime.
-	burstLength int
+	length int
+	// growthDuration is that of the latest rounds in each of which arrivals exceeded grants by a quarter.
+	growthDuration time.Duration
+	refusalTime    time.Time
 
-	roundStartTime            time.Time
-	grantCount, evictionCount int
+	roundStartTime                          time.Time
+	arrivalCount, grantCount, evictionCount int
 	// grantInterval is a moving average over the rounds. It is zero before the first has ended,
 	// and after one whose grants mostly went to clients that turned out to be slow.
 	grantInterval time.Duration
 }
 
 func (m *queueMeter) addWaiter() {
-	now := time.Now()
 	if m.length == 0 {
-		*m = queueMeter{startTime: now, roundStartTime: now}
+		*m = queueMeter{roundStartTime: time.Now()}
 	}
-	if m.length++; now.Sub(m.startTime) < burstDuration {
-		m.burstLength = max(m.burstLength, m.length)
-	}
+	m.length++
+	m.arrivalCount++
 }
 
 func (m *queueMeter) removeWaiter(isGranted bool) {
@@ -53,15 +51,24 @@ func (m *queueMeter) removeWaiter(isGranted bool) {
 	default:
 		m.grantInterval = (m.grantInterval + interval) / 2
 	}
-	m.roundStartTime, m.grantCount, m.evictionCount = time.Now(), 0, 0
+	if m.growthDuration += duration; 4*m.arrivalCount <= 5*m.grantCount {
+		m.growthDuration = 0
+	}
+	m.roundStartTime, m.arrivalCount, m.grantCount, m.evictionCount = time.Now(), 0, 0, 0
 }
 
 // estimateWait returns how long a new waiter would wait, or zero if that is unknown.
 func (m *queueMeter) estimateWait() time.Duration { return time.Duration(m.length) * m.grantInterval }
 
-// isOverloaded reports whether a new waiter would wait too long, given otherWait in a later queue. Closed-loop clients
-// arrive in one burst and then only replace each other, so a queue that has not outgrown its burst may be longer.
-func (m *queueMeter) isOverloaded(otherWait time.Duration) bool {
+// checkOverload reports whether a new waiter must be refused, given otherWait in a later queue. A fixed number of clients
+// makes a queue long, but stops its growth, and their few retries would not outlast it. So the refusals start only
+// in a queue that keeps growing or outlasts maxWait. They then keep it short.
+func (m *queueMeter) checkOverload(otherWait time.Duration) bool {
 	wait := m.estimateWait() + otherWait
-	return wait > maxBurstWait || wait > maxExpectedWait && m.length > m.burstLength+m.burstLength/4
+	isStarting := m.length > minOverloadLength && (m.growthDuration >= minGrowthDuration || wait > maxWait)
+	if wait <= maxExpectedWait || !isStarting && time.Since(m.refusalTime) > limitRetention {
+		return false
+	}
+	m.refusalTime = time.Now()
+	return true
 }
