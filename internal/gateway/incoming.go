@@ -50,9 +50,11 @@ type incomingChunk struct {
 	lock chan struct{}
 	// Of the length bytes, the first sealedLength are ciphertext. checkedLength is the length at the last checkRate.
 	length, sealedLength, checkedLength int
-	// readDuration is the time that pieces took to arrive, less what checkRate has counted.
-	readDuration time.Duration
-	memory       *admission.Reservation
+	// readDuration is the time of the completed reads since grantTime, at which the chunk got its memory.
+	// checkedDuration is getReadDuration at the last checkRate.
+	readDuration, checkedDuration time.Duration
+	grantTime                     time.Time
+	memory                        *admission.Reservation
 	// The bytes are in body or in spooled.
 	body      *buffer.Buffer
 	spooled   *spool.Entry
@@ -85,13 +87,25 @@ func (c *incomingChunk) startRead() time.Time {
 	return now
 }
 
+// getReadDuration includes the read that is in progress.
+func (c *incomingChunk) getReadDuration() time.Duration {
+	if startTime := c.readStartTime.Load(); startTime != nil {
+		return c.readDuration + time.Since(*startTime)
+	}
+	return c.readDuration
+}
+
+func (c *incomingChunk) finishRead() {
+	c.readDuration = c.getReadDuration()
+	c.readStartTime.Store(nil)
+}
+
 // appendPiece adds content that does not end the chunk, and that took duration to arrive.
 // Its size is a multiple of buffer.Alignment.
 func (c *incomingChunk) appendPiece(ctx context.Context, piece []byte, duration time.Duration) error {
 	c.acquireLock()
 	defer c.releaseLock()
-	c.readStartTime.Store(nil)
-	c.readDuration += duration
+	c.finishRead()
 	isSlow := isSlowTransfer(len(piece), duration)
 	if isSlow {
 		c.gateway.slowChunks.RecordArrival(len(piece))
@@ -117,6 +131,7 @@ func (c *incomingChunk) appendPiece(ctx context.Context, piece []byte, duration 
 func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error {
 	c.acquireLock()
 	defer c.releaseLock()
+	c.finishRead()
 	c.stopRateTimer()
 	if c.err != nil || c.length+len(piece) == 0 {
 		return c.err
@@ -199,7 +214,7 @@ func (c *incomingChunk) sealPrefix(length int) {
 func (c *incomingChunk) allocateBody(ctx context.Context) error {
 	err := c.memory.Grow(ctx, buffer.AlignUp(c.maxSize))
 	if err == nil {
-		c.body = buffer.Get(c.maxSize)
+		c.body, c.grantTime, c.readDuration = buffer.Get(c.maxSize), time.Now(), 0
 	}
 	return err
 }
@@ -219,7 +234,6 @@ func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error 
 	default:
 		return c.runInactive(func() error { return c.moveToSpool(ctx) })
 	}
-	c.readDuration = 0
 	c.rateTimer = time.AfterFunc(rateInterval, func() { c.checkRate(ctx) })
 	return nil
 }
@@ -231,8 +245,8 @@ func (c *incomingChunk) runInactive(wait func() error) error {
 	return err
 }
 
-// waitForBodyMemory reports whether it has set c.body. It gives up after spoolDelay, unless the clients before it are
-// fast: the spool would then only add work, and hide the chunk from the estimate by which new writes are refused.
+// waitForBodyMemory reports whether it has set c.body. It gives up after spoolDelay, unless the queue waits for the
+// cluster: the spool would then only add work, and hide the chunk from the estimate by which new writes are refused.
 func (c *incomingChunk) waitForBodyMemory(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -252,19 +266,14 @@ func (c *incomingChunk) checkRate(ctx context.Context) {
 		return
 	}
 	// Only the time in reads counts. In the rest, the client waits for a busy gateway.
-	var currentDuration time.Duration
-	if startTime := c.readStartTime.Load(); startTime != nil {
-		currentDuration = time.Since(*startTime)
-	}
-	duration := c.readDuration + currentDuration
-	c.readDuration = -currentDuration
+	duration := c.getReadDuration() - c.checkedDuration
+	c.checkedDuration += duration
 	if budget := c.gateway.writes.Memory; duration >= rateInterval/2 && isSlowTransfer(c.length-c.checkedLength, min(duration, rateInterval)) {
 		c.stopForwarding()
 		if budget.IsUnderPressure() {
 			// Without a spool, the upload fails only for a request that cannot proceed otherwise.
 			if err := c.moveToSpool(ctx); err == nil || budget.HasWaiters() {
 				c.err = err
-				c.memory.RecordEviction()
 				c.releaseMemory()
 				return
 			}
@@ -315,6 +324,9 @@ func (c *incomingChunk) stopForwarding() {
 func (c *incomingChunk) releaseMemory() {
 	c.stopRateTimer()
 	c.stopForwarding()
+	if c.body != nil {
+		c.memory.RecordUse(time.Since(c.grantTime), c.getReadDuration())
+	}
 	c.body.Release()
 	c.body = nil
 	c.memory.Release()

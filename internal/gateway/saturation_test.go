@@ -286,3 +286,32 @@ func TestOverloadOfASlowClusterIsRefusedAtOnce(t *testing.T) {
 		require.Zero(t, load.durations[load.refusedCount.Load()-1], "duration of the slowest refusal")
 	})
 }
+
+// Each client holds its memory for 0.4 s without counting as slow, so memory serves a fifth of them.
+func TestClientsJustAboveTheSlowRateAreNoOverload(t *testing.T) {
+	const chunkSize, uploadRate = 1 << 20, 50
+	runCluster(t, 1, chunkSize, func(t *testing.T, c *fakeCluster) {
+		body := make([]byte, chunkSize-1)
+		for _, err := range runStaggered(6*uploadRate, func(index int) error {
+			time.Sleep(time.Duration(index) * time.Second / uploadRate)
+			return c.uploadStream("photo", newRateLimitedReader(body[:chunkSize*7/8], 3<<20), len(body))
+		}) {
+			require.ErrorIs(t, err, object.ErrInvalidRequest, "the bodies end early, which keeps the test short")
+		}
+	})
+}
+
+func TestLatencyWithoutAQueueStartsNoWindow(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		require.NoError(t, c.putObject("timely", []byte("data")))
+		c.setDelay(shardrpc.StoreBody.Name, 1500*time.Millisecond, 1, 2, 3)
+		require.NoError(t, errors.Join(runStaggered(450, func(index int) (err error) {
+			time.Sleep(time.Duration(index) * 3 * time.Millisecond)
+			for range 3 {
+				err = errors.Join(err, c.putObject("late", []byte("data")))
+			}
+			return err
+		})...))
+		require.Zero(t, c.gateway.writeWindow.GetLimit())
+	})
+}

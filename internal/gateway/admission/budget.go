@@ -72,7 +72,7 @@ func (b *Budget) GetWaiterCount() int {
 	return len(b.waiters)
 }
 
-// IsQueueMeasured reports whether the large reservations that wait are being granted to clients that use them.
+// IsQueueMeasured reports whether large reservations wait because of the cluster, and not because of clients.
 func (b *Budget) IsQueueMeasured() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -148,11 +148,13 @@ func (r *Reservation) Grow(ctx context.Context, size int) error {
 	return err
 }
 
-// RecordEviction precedes the Release of a reservation whose client was too slow to use it.
-func (r *Reservation) RecordEviction() {
+// RecordUse precedes the Release of a reservation that waited for its client during clientDuration of heldDuration.
+func (r *Reservation) RecordUse(heldDuration, clientDuration time.Duration) {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
-	r.budget.getQueue(r.size).evictionCount++
+	queue := r.budget.getQueue(r.size)
+	queue.heldDuration += heldDuration
+	queue.clientDuration += clientDuration
 }
 
 // Release frees the memory. The reservation is then empty and may be used again.

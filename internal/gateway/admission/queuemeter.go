@@ -15,14 +15,16 @@ const (
 // queueMeter estimates the wait in a queue from the rate at which it is served. It starts again with each first waiter.
 type queueMeter struct {
 	length int
-	// growthDuration is that of the latest rounds in each of which arrivals exceeded grants by a quarter.
+	// growthDuration is that of the latest rounds in each of which length grew by over a quarter of the grants.
 	growthDuration time.Duration
 	refusalTime    time.Time
 
-	roundStartTime                          time.Time
-	arrivalCount, grantCount, evictionCount int
+	roundStartTime               time.Time
+	roundStartLength, grantCount int
+	// Of the heldDuration of the reservations that ended in the round, clientDuration was spent waiting for clients.
+	heldDuration, clientDuration time.Duration
 	// grantInterval is a moving average over the rounds. It is zero before the first has ended,
-	// and after one whose grants mostly went to clients that turned out to be slow.
+	// and after one in which memory mostly waited for clients.
 	grantInterval time.Duration
 }
 
@@ -31,7 +33,6 @@ func (m *queueMeter) addWaiter() {
 		*m = queueMeter{roundStartTime: time.Now()}
 	}
 	m.length++
-	m.arrivalCount++
 }
 
 func (m *queueMeter) removeWaiter(isGranted bool) {
@@ -44,17 +45,18 @@ func (m *queueMeter) removeWaiter(isGranted bool) {
 		return
 	}
 	switch interval := duration / time.Duration(m.grantCount); {
-	case 2*m.evictionCount > m.grantCount:
+	case 2*m.clientDuration > m.heldDuration:
 		m.grantInterval = 0
 	case m.grantInterval == 0:
 		m.grantInterval = interval
 	default:
 		m.grantInterval = (m.grantInterval + interval) / 2
 	}
-	if m.growthDuration += duration; 4*m.arrivalCount <= 5*m.grantCount {
+	if m.growthDuration += duration; 4*(m.length-m.roundStartLength) <= m.grantCount {
 		m.growthDuration = 0
 	}
-	m.roundStartTime, m.arrivalCount, m.grantCount, m.evictionCount = time.Now(), 0, 0, 0
+	m.roundStartTime, m.roundStartLength, m.grantCount = time.Now(), m.length, 0
+	m.heldDuration, m.clientDuration = 0, 0
 }
 
 // estimateWait returns how long a new waiter would wait, or zero if that is unknown.

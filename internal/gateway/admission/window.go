@@ -21,7 +21,7 @@ const (
 	// an unavailable shard cannot fill the window.
 	permitExpiryFactor = 4
 	// slowClusterLatency starts the window below saturationRequestCount, which a slow cluster reaches only after its timeouts.
-	slowClusterLatency = time.Second
+	slowClusterLatency = maxExpectedWait
 	// limitRetention is how long a limit outlasts the last waiter.
 	limitRetention = time.Second
 	// MaxWindowWait bounds the time that a write waits for a permit.
