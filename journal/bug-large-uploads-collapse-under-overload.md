@@ -15,7 +15,7 @@ So thousands of uploads shared the cores, and each finished after its client had
 
 ## Fix
 
-- An upload above 320 KiB is refused before its body if the queue for memory is over 2.5 s long, whatever the number of requests. The queues of large and small chunks are measured apart, so photos do not get thumbnails refused.
+- An upload above 320 KiB is refused before its body if the queue for memory is over 2.5 s long, long before 512 requests wait. The queues of large and small chunks are measured apart, so photos do not get thumbnails refused.
 - A fast client leaves that queue for the spool only if the clients before it mostly turn out to be slow. Such a queue refuses nobody.
 - Only the time in reads counts against a client's rate.
 - A write that would wait too long for the write window is refused before its body as well. It was refused after being hashed and sealed.
@@ -26,11 +26,11 @@ So thousands of uploads shared the cores, and each finished after its client had
 | One limit of 8 s | Accepted uploads then take almost 10 s, and so does the recovery. |
 | The long limit until the first refusal, then the short one | A closed loop that was refused once stays refused, because its retries keep the short limit. |
 | The long limit for requests that an SDK marks as retries | Every upload would be sent twice. |
-| **The long limit for a queue that has not outgrown its first second by a quarter** | Chosen. A closed loop arrives at once and then stays constant. |
+| The long limit for a queue that has not outgrown its first second by a quarter | Built first (ebc3bacd), and [replaced](#three-regressions). |
 | Chunks of running uploads go first | Eleven long uploads would starve all others. |
 | A write window that counts bytes | It would shorten the replicas' queues and help GETs. But it holds only the last chunk of an upload, and its 5 s would refuse closed loops. Not built. |
 
-## Result
+## Result of the first version
 
 Six nodes with 48 shards share four pinned cores of an AMD EPYC, on tmpfs. The generator has ten others, and sends to five nodes. The peak is that of 32 or 64 closed-loop writers.
 It then offers 2.5 times that for 20 s without retries, beside 200 GET/s, and the sixth node is wiped after 3 s. Three alternating runs:
@@ -59,10 +59,23 @@ It also kept 60 and 66% of the peak instead of 76 and 82%, so it was not adopted
 
 A simulated cluster of 40 writes a second collapsed too: it committed 665 of 3,000, and then none, because 512 running writes outlast the timeout of 10 s.
 The window now also starts at 128 running writes if they take over a second. That alone changed nothing: the running writes had no permits, so the window admitted 128 more, found no waiter for a second, and ended.
-They now get permits at its start, and the cluster commits 1,487. Some writes of the first seconds are refused only after 5 s. Below 20 writes a second, even the smallest window outlasts the timeout.
+They now get permits at its start, and the cluster commits 1,487. Some writes of the first seconds are refused only after 5 s. A much slower cluster still reaches the timeout before the window starts.
 
-## Cost and tests
+## Three regressions
 
-**Cost.** Closed-loop clients of one gateway get 503 once they queue for 8 s instead of 12, and after 2.5 s if they take over a second to start.
+An independent test with real clients found that this first version refused plain use. The simulated tests had only instant or very slow clients, and queues under 8 s.
 
-**Tests.** `TestOverloadByLargeUploadsIsRefusedAtOnce` and the six after it in `internal/gateway/saturation_test.go`.
+| Use | Effect | Cause | Fix |
+|---|---|---|---|
+| Photos from clients at 3 MB/s, on an idle cluster | 40% got 503 | They are not slow enough to lose their memory, so they filled it. | A queue counts only if its memory spends under half of its time in reads from clients. That replaces the count of evictions. |
+| `aws s3 sync` with 40 threads, at 20 MB/s | 25 of 120 files failed | Its queue was 10 s long, and three attempts take 2 s. | Refusals start only above 64 waiters, in a queue that has grown for 3 s or is 10 s long. The limit is then 2.5 s until a second passes without one. |
+| 450 writers, with 300 ms between nodes | Half got 503 | A latency of 1.3 s started the smallest window, which cannot shorten it. | It takes 2.5 s, and a growing number of running writes. The 2.5 s alone still failed one of two runs. |
+
+The three scripts now pass. The price is the onset of a real overload: for its first 3 s or more nothing is refused, and those uploads wait longest.
+Three runs of 25 s with 4 MB kept 78, 91 and 78% and had 96, 26 and 121 timeouts, against 0 to 3. With 1 MB and the default memory they kept 68, 92 and 88%, with 611, 8 and 9.
+Those runs had only the second fix. With all three, 4 MB kept 74, 80 and 81% with 113, 57 and 98 timeouts, and 1 MB kept 86, 79 and 85% with 17, 7 and 0.
+The onset then sets GET p99: 2.1 to 4.5 s, which is 7 to 22 times the peak's, against 0.7 to 1.1 s in the typical second. Bodies of 16 MB kept 46%, and their backlog outlasted the load by over 8 s.
+
+**Cost.** Over 64 closed-loop clients of one gateway that queue for 10 s get more 503s than before, because their retries keep the short limit in force.
+
+**Tests.** `TestOverloadByLargeUploadsIsRefusedAtOnce` and those after it in `internal/gateway/saturation_test.go`. The first now checks its bounds after the onset, which it leaves out.

@@ -75,3 +75,35 @@ Beyond 512 requests, one is now refused before its body is read if that queue is
 
 **Questions that one machine cannot answer.** With 90 gateways, each has its own window, and a replica serves all of them. Do they together still refuse promptly at 2.5 times the peak, without elections and lost third copies?
 Does a paused node catch up at 15,000 references a second, and does a wipe heal under load on 990 nodes with 7,920 shards?
+
+**Method.** 90 servers and 34 generators were shared virtual machines of four cores, at 2742db86, with the [first version](bug-large-uploads-collapse-under-overload.md) of the refusal of large uploads.
+The generators chose the least busy gateway, and sent 2,700 GET/s too. One node was wiped after 4 s. Each case ran once, and no answer was wrong.
+
+| For 25 s | 4 KiB | 4 MB | 4 MB, `--memory 512MiB` | 4 MB, disks of 60 MiB/s, for 30 s |
+|---|---|---|---|---|
+| Closed-loop peak, PUT/s | 86,400 | 1,290 | not measured | 470 by arithmetic |
+| Offered | 216,000 | 3,130 | 3,130 | 1,190 |
+| Committed | 111,000 | 1,240 | about 1,000 | 330, and more after their timeouts |
+| Failed without a 503 | 0 | 2,984 | 1,080 | 7,255 |
+| p50 and p99 of a 503, s | 0.02, 0.08 | 0.7, 5.3 | 0.2, 2.2 | 0.2, 2.4 |
+| GET p99, s; at the peak | 0.39; 0.27 | 4.6; 0.72 | 1.6 | 2.1 |
+| Elections, of which about 8 replace the wiped leaders | 14 | 175 | 73 | 166 |
+| Dropped copies | 17,440 | 12,559 | 10,869 | 2,703 |
+| PUT p99 from 5 s after the load, s | 0.06 | 5.3 | not measured | 5.0 |
+| `wait-healed`, s from the wipe | 17 | 10 shards left at 45 | not measured | 40 |
+
+- **Small bodies meet the goals,** except for six elections. Release 0.4.0 had 23,793 timeouts, 434 elections and 563,000 dropped copies at half this rate. The backlog stayed under 800 after the rebuild.
+  The committed rate exceeds the peak because 8,704 closed-loop writers did not saturate the cluster, so the offer was nearer twice the true peak.
+- **Photos keep their throughput, but not their third copies.** The links are the limit, and a refused body still crosses one. Machines differ by a factor of two, and the slower ones count as slow: 1,395 verdicts, and 156 at the peak itself.
+  The wipe also met a cluster that was still refilling that node from the run before.
+- **A shorter queue is no cure.** A quarter of the memory runs a quarter of the chunks at once. That brought GET p99 to 2.3 times the peak's, but dropped as many copies and lost a fifth of the throughput.
+- **On slow disks the memory itself is a queue** of 6.5 s, so with 2.5 s before it the median is 8 s. A window that counts bytes would be the next attempt.
+
+**A paused node at 15,000 PUT/s** of 64 KiB: after 20 s it lacked 8,781 bodies, and healed 7.7 s after its resumption. No request failed, and PUT p99 over all shards was 131 ms.
+
+**990 nodes,** eleven on each machine, with 7,920 shards: `cluster init` took 8 s. At 15,000 PUT/s the machines' cores were the limit, with a PUT p99 of 1.2 s and 680 elections in 66 s.
+No request failed at the eleven generators whose results could be fetched, and the backlog never exceeded 107 bodies in samples 6 s apart. But `wait-healed` took 45 s after one wipe, which is until the load ended.
+Its output was lost. Presumably each round had some node that answered late, as in the [earlier run](thousand-nodes.md).
+
+**Ten minutes on six nodes,** with 1 KiB and the default memory: 62% of the peak, 5.8 million 503s and no timeout. One of 21,092 timed 503s came after 5 s, and the others' p99 was 0.6 s.
+After the rebuild there was no election, dropped copy or backlog. Memory peaked at 1,518 MiB, GET p99 was 5.5 times the peak's, and latency was usual 5 s after the load.

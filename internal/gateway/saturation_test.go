@@ -304,7 +304,7 @@ func TestClientsJustAboveTheSlowRateAreNoOverload(t *testing.T) {
 func TestLatencyWithoutAQueueStartsNoWindow(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("timely", []byte("data")))
-		c.setDelay(shardrpc.StoreBody.Name, 1500*time.Millisecond, 1, 2, 3)
+		c.setDelay(shardrpc.StoreBody.Name, 3*time.Second, 1, 2, 3)
 		require.NoError(t, errors.Join(runStaggered(450, func(index int) (err error) {
 			time.Sleep(time.Duration(index) * 3 * time.Millisecond)
 			for range 3 {

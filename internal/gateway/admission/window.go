@@ -58,6 +58,8 @@ type WriteWindow struct {
 type windowRound struct {
 	sampleCount, lateCount   int
 	minLatency, totalLatency time.Duration
+	// startCount is runningCount at the end of the previous round.
+	startCount int
 }
 
 // Write is a running write of a WriteWindow.
@@ -201,6 +203,11 @@ func (w *WriteWindow) isSaturated() bool {
 	return w.runningCount > saturationRequestCount || queuedCount > 0 && w.runningCount+queuedCount >= saturationRequestCount
 }
 
+// isGrowing reports whether a long queue has grown further during the round, which that of a fixed number of clients does not.
+func (w *WriteWindow) isGrowing() bool {
+	return w.round.startCount > minWindowLimit && w.runningCount-w.round.startCount > w.round.sampleCount/4
+}
+
 func (w *WriteWindow) removeUnusedLimit() {
 	if w.limit > 0 && len(w.waiters) == 0 && time.Since(w.lastWaitTime) > limitRetention && w.getQueuedCount() == 0 {
 		w.limit, w.round = 0, windowRound{minLatency: unknownLatency}
@@ -224,7 +231,7 @@ func (w *WriteWindow) addSample(latency time.Duration) {
 			// A gateway that started during the overload has never seen a write without a queue.
 			w.baseLatency = 0
 			w.startLimit(saturationRequestCount / 2)
-		} else if isLate && w.meanLatency > slowClusterLatency && w.runningCount > minWindowLimit {
+		} else if isLate && w.meanLatency > slowClusterLatency && w.isGrowing() {
 			w.startLimit(minWindowLimit)
 		}
 	case !isLate:
@@ -235,5 +242,5 @@ func (w *WriteWindow) addSample(latency time.Duration) {
 		// No limit removes this latency, so it is that of the disks or the network.
 		w.baseLatency = w.round.minLatency
 	}
-	w.round = windowRound{minLatency: unknownLatency}
+	w.round = windowRound{minLatency: unknownLatency, startCount: w.runningCount}
 }
