@@ -45,7 +45,7 @@ Each find has a fix, except for the parts in the known issues.
 
 Two tests of the fixes that followed found nine more bugs, and a fix had caused seven. The worst broke I6: a restored witness revived a used ticket.
 [Three](bug-large-uploads-collapse-under-overload.md#three-regressions) refused plain uploads as an overload. Five further histories, of 380,000 operations and 110 faults, had no anomaly that was the store's.
-The fixes of those nine have had no independent test.
+A third test, of the fixes of moved bodies, coding, quotas and imports, found nothing. The fixes of those nine, and those of oversized uploads and of `status` beside a former voter, have had no independent test.
 
 ## Leads that nobody has tried
 
@@ -61,6 +61,7 @@ All are from reading, unless they say otherwise.
 - A split of a shard with lost chunks was unfinished after 30 s, and 1,950 stalled downloads took 170 MiB at `--memory 128MiB`. Both were seen once.
 - Six nodes of very unequal capacities stayed unavailable after a shutdown with one absent node, in three of three runs.
 - After all disks had been slow at once, two nodes failed `/readyz` for 25 s in one of four runs.
+- `replication verify` twice did not return within 400 s, once while its replica was at its quota.
 - A slow rebuild target was not replaced in one of eleven runs after its fix.
 
 The fixes of the control group, of imports, of sites, of the operator's commands and of the limits added no fault or check to the simulation.

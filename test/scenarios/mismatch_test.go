@@ -265,15 +265,21 @@ func (f *fixture) loseBothIntactVoters(delay time.Duration) (wrong, intact *mach
 }
 
 func TestLastTwoVotersAreComparedBeforeOneOfThemFails(t *testing.T) {
-	runScenario(t, simcluster.Config{NodeCount: 5, RetainedEntryCount: 16}, func(t *testing.T, f *fixture) {
-		requireAdminCall(t, f.GetMachine(0), adminapi.UpdateSettings, adminapi.Settings{ScrubBytesPerSecond: new(int64(0))})
-		wrong, intact := f.loseBothIntactVoters(30 * time.Second)
-		f.requireUnavailable(formatKey(0), wrong)
-		f.startMachines(intact)
-		time.Sleep(5 * time.Minute)
-		require.Contains(t, f.listVoters(onlyShard), intact)
-		require.NoError(t, f.WaitForStatus(time.Minute, hasProblem("state_mismatch")))
-	})
+	for name, isScrubPaused := range map[string]bool{"default settings": false, "paused scrub": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{NodeCount: 5, RetainedEntryCount: 16}, func(t *testing.T, f *fixture) {
+				if isScrubPaused {
+					requireAdminCall(t, f.GetMachine(0), adminapi.UpdateSettings, adminapi.Settings{ScrubBytesPerSecond: new(int64(0))})
+				}
+				wrong, intact := f.loseBothIntactVoters(30 * time.Second)
+				f.requireUnavailable(formatKey(0), wrong)
+				f.startMachines(intact)
+				time.Sleep(5 * time.Minute)
+				require.Contains(t, f.listVoters(onlyShard), intact)
+				require.NoError(t, f.WaitForStatus(time.Minute, hasProblem("state_mismatch")))
+			})
+		})
+	}
 }
 
 // The steps are those of "Replicas that differ" in docs/operations.md.
