@@ -98,10 +98,14 @@ These repeats ran on 12 busy cores, with a `GOMAXPROCS` of 2 to 32, on 606f8406 
 | The guard of a recreated group's first term | its scenario passed in 9 of 120 runs without it | The new group sometimes reached the term of the old replicas anyway. How it learned that term was not traced. | A package test with one voter, which fails in 200 of 200 runs without the guard and in none with it. The scenario stays. |
 | `TestControlMajorityReturnsAtNewAddresses` | 6 of 400 | One node reported the cluster as healed. Another ran the verification while it still backed off from an old address. | The test waits until every node reaches all others: 0 of 750. |
 | `TestEraseDeletedWaitsForQuarantinedMetadata` | 1 of about 100 | `corruptBlock`, which 21 tests use, listed the tables, and a background compaction replaced one before the kill. | It waits for all goroutines first. With yields injected before the kill, 20 of 20 runs failed before and 0 of 20 afterwards. |
-| `TestRebuildTimelineHasNoIdleWait`, in a separate series | 1 of about 1,600 | Unknown: the map took 37 ms to reach every node. A poll's backoff of 50 ms during the control election would fit. | Open. |
+| `TestRebuildTimelineHasNoIdleWait`, in a separate series | 1 of about 1,600 | The map took 37 ms to reach every node, because an election [disconnected its tree](bug-election-delays-the-map.md). | Fixed there. |
 
 A guard that survives one run in 100 escapes 30 runs three times in four, so these counts exclude only frequent failures.
 
 Full runs then passed on 3ab80bcb and 7bb5a058, in 42 and 39 minutes on a machine that other tests kept busy.
+
+The 186 tests and 33 guards that were added or changed between 00b0b0c0 and 151a4e7d ran 10,018 times with `GOMAXPROCS=2` on a busy machine, without a failure of their own.
+159 tests and 31 guards reached 50 runs. The process tests had 3 to 13, and the large explorations of the start-up model one.
+A full run of 2742db86 failed in two tests, both from a changed connection limit, which e29f019d corrected.
 
 Not done yet: repeats of the tests with real processes, 200 runs of each test that has ever flaked, five passes in a row, and a run on 2 cores.
